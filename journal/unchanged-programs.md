@@ -73,3 +73,23 @@ From `bench/exec.sh`: 4 ranks, 256 MiB, six nodes on one machine of 32 cores at 
 In a profile, the codec's search for the grid of untyped bytes costs 0.4 times as much as the encoding. That search, and the digest that lets two ranks' equal writes pass, are what the library's own calls are spared.
 
 Of 20 of ROMIO's own tests, 11 pass. Eight are refused: they change or reopen a file after its end, or set atomic mode. One fails, as it expects the default hints.
+
+## What a tester (a model) found
+
+Each case was read out of the code, and then staged against a run without Cairn. The first six committed other bytes, and said nothing.
+
+| Case | Cause | Now |
+|---|---|---|
+| `MPI_File_write_ordered` under ROMIO mixed up its records. So did `MPI_File_get_size` followed by a collective write | Without aggregation, a collective write waits for no rank. ROMIO itself counts on that wait | A barrier of the file's group comes first. A meeting would also have shared all kept writes at each call |
+| A file's size was stale after a gather or a message, so the next write covered the last | Only barriers and allreduces gave stubs their sizes | All common sends and collective calls do, at the price of one atomic load if nothing is new. Doing it at each write would put a page on the slow file system for each |
+| Two ranks appended equal records, and one was kept | Equal bytes at one place pass the check | An append agrees with nothing |
+| A version had files of two steps | One rank gave the sign, another wrote, and the only barrier was in the middle of a checkpoint. The sign and the next open shared an epoch | The sign leaves a mark, which a rank looks for from its second file on. From the first on would refuse programs whose rank 0 writes its note while the others begin |
+| Half a checkpoint committed when the end's file was only read | Fortran opens for both | Such a file must change, unless it is empty |
+| `link/../chk` overwrote `chk`; `fwprintf` left an empty file; a long name's file was left out; `scandir` showed stubs | Paths were shortened as text; cookie streams have no wide side; a stub's name is 28 bytes longer; the C library lists past the hooks | Resolved, refused, refused, translated |
+| A job whose child wrote all files ran on and saved nothing | The census waited for a sign | Rank 0 also looks between commits, for at most a thousandth of the time |
+| `--history branch` still gave the program the restart point, put its side files back, and made it the parent | A rank begins its version before all know whether any has read | A branch has no restart point at all |
+
+Writing over a committed file was refused, and marked its version unfit, though Fortran and MPI-IO do that whenever a name is used again. Leaving the version fit was no way out, as a wrong
+`--end` looks the same at the first write. So the write is allowed, and the refusal comes only if an old byte is left or read: at the close for one rank's file, else at the commit.
+
+Still open: the read that starts in known bytes. A mark for each rank that writes in an epoch would refuse HDF5, whose ranks read metadata while others write cells.

@@ -11,6 +11,7 @@ struct FileReport {
   std::string name;
   bool deleted = false;
   std::vector<SizeChange> sizes;
+  std::uint64_t old_bytes = 0;
 };
 
 struct PlannedFile {
@@ -19,6 +20,7 @@ struct PlannedFile {
   std::uint64_t size = 0;
   std::uint32_t first_writer = 0;
   std::uint32_t writers = 0;
+  std::uint64_t old_bytes = 0;  ///< As in Changes.
 };
 
 /// What all ranks must know of a version.
@@ -34,6 +36,10 @@ struct Census {
 };
 
 files::Properties properties_of(const struct stat& about);
+
+/// All ranks call it now and then, as a checkpoint that bypasses the library whole gives no sign of its end.
+/// Throws Refused as the census would.
+void look_for_bypass(Job& job);
 
 /// All ranks call it, and all but rank 0 get nothing. Throws Refused if a file has bypassed the library or
 /// has vanished, or if a folder mixes two checkpoints.

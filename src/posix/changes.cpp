@@ -28,6 +28,14 @@ void check_truncation(const SizeChange& cut, std::span<const SizeChange> same_ep
   }
 }
 
+bool cover(std::span<const files::Extent> extents, files::Range range, std::uint64_t old_bytes) {
+  if (range.offset >= old_bytes) return true;
+  std::uint64_t left = std::min(range.size, old_bytes - range.offset);
+  for (files::Sweep sweep(extents, {range.offset, left}); const auto part = sweep.next();)
+    left -= part->range.size;
+  return left == 0;
+}
+
 }  // namespace
 
 std::uint64_t final_size(const std::vector<SizeChange>& changes, std::string_view name) {
@@ -41,6 +49,14 @@ std::uint64_t final_size(const std::vector<SizeChange>& changes, std::string_vie
     }
   }
   return size;
+}
+
+bool cover_old_bytes(const Writes& writes, files::Range range, std::uint64_t old_bytes) {
+  if (range.offset >= old_bytes) return true;
+  std::vector<files::Extent> extents;
+  extents.reserve(writes.size());
+  for (const files::Write& write : writes) extents.push_back(write.extent);
+  return cover(extents, range, old_bytes);
 }
 
 void Changes::hear(files::Write write) {
@@ -58,8 +74,8 @@ void Changes::hear(files::Write write) {
   heard.push_back(std::move(write));
 }
 
-std::size_t Changes::read_back(std::uint64_t offset, ByteSpan into, std::uint64_t size,
-                               bool knows_all) const {
+std::optional<std::size_t> Changes::read_back(std::uint64_t offset, ByteSpan into, std::uint64_t size,
+                                              bool knows_all) const {
   const files::Range range{offset, into.size()};
   std::vector<const files::Write*> near;
   for (const Writes* writes : {&heard, &own}) {
@@ -72,6 +88,7 @@ std::size_t Changes::read_back(std::uint64_t offset, ByteSpan into, std::uint64_
   std::vector<files::Extent> extents;
   extents.reserve(near.size());
   for (const files::Write* write : near) extents.push_back(write->extent);
+  if (!cover(extents, range, old_bytes.value_or(0))) return std::nullopt;
   std::vector<files::Part> parts = files::locate(extents, range);
   std::erase_if(parts, [&](const files::Part& part) { return is_truncation(*near[part.extent]); });
 

@@ -19,6 +19,9 @@ struct SizeChange {
 /// Throws Refused if it depends on the order of two ranks within an epoch.
 std::uint64_t final_size(const std::vector<SizeChange>& changes, std::string_view name);
 
+/// Whether the writes leave no byte of the range that lies below `old_bytes`.
+bool cover_old_bytes(const Writes& writes, files::Range range, std::uint64_t old_bytes);
+
 struct Changes {
   struct Reading {
     files::Range range;
@@ -33,7 +36,9 @@ struct Changes {
   bool shared = false;
   bool blind = false;                ///< All ranks have opened it together only to write, and tell nothing.
   std::optional<bool> joined_first;  ///< Whether this rank set Mark::joined, once it has tried.
-  Descriptor pin;                    ///< Keeps the inode's number from passing to another stub.
+  /// The size of the committed file that it writes over, once known. New writes must cover all of that.
+  std::optional<std::uint64_t> old_bytes;
+  Descriptor pin;  ///< Keeps the inode's number from passing to another stub.
 
   Writes own;
   std::size_t told = 0;  ///< How many of `own` the others have.
@@ -46,8 +51,9 @@ struct Changes {
 
   /// Fills `into` from the writes that were kept, and returns how many bytes the file has there. It has at
   /// least `size`. Unless this rank `knows_all` writes so far, a read must start in bytes that it knows.
-  /// Throws Refused otherwise, or if bytes were not kept.
-  std::size_t read_back(std::uint64_t offset, ByteSpan into, std::uint64_t size, bool knows_all) const;
+  /// Throws Refused otherwise, or if bytes were not kept. Empty if it would need some of the `old_bytes`.
+  std::optional<std::size_t> read_back(std::uint64_t offset, ByteSpan into, std::uint64_t size,
+                                       bool knows_all) const;
 
   std::vector<SizeChange> size_changes() const;
 };

@@ -35,7 +35,7 @@ WritesByFile deal_writes(const Job& job, const Plan& plan) {
       // The bytes serve only to compare two ranks' writes.
       for (const std::uint32_t owner : owners)
         out[owner][file.file].push_back(
-            {write.extent, write.epoch, write.digest, file.writers > 1 ? write.kept : ""});
+            {write.extent, write.epoch, write.digest, file.writers > 1 ? write.kept : "", write.appends});
     }
   }
   WritesByFile in;
@@ -50,8 +50,10 @@ void put_pages(Job& job, const Plan& plan) {
   for (const PlannedFile& file : plan.files) {
     const files::Entry entry = pieces_of(job, file);
     for (std::uint64_t piece = 0; piece < entry.pieces(); ++piece) {
-      if (owner_of(job, file, piece) == job.me.rank)
-        files::put_page(job.draft->put(), entry, piece, writes[file.file]);
+      if (owner_of(job, file, piece) != job.me.rank) continue;
+      if (!cover_old_bytes(writes[file.file], {entry.offset_of(piece), entry.size_of(piece)}, file.old_bytes))
+        job.committed.fail_partial_change(file.file, file.name);
+      files::put_page(job.draft->put(), entry, piece, writes[file.file]);
     }
   }
 }

@@ -42,6 +42,8 @@ class Committed {
   /// A file or folder of `version` has changed, so its end may have been no end. If it is this job's last,
   /// this marks it unfit. Returns words for the message.
   std::string doubt(VersionId version) const;
+  /// Throws Refused for a file that has changed, and would still need some of its committed bytes.
+  [[noreturn]] void fail_partial_change(FileId file, const std::string& name) const;
 
  private:
   struct Opened {

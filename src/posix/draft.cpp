@@ -41,17 +41,22 @@ std::uint64_t Draft::most_kept_call_bytes() const {
   return kept_bytes_ < most_kept_bytes / 2 ? 64 * KiB : 8 * KiB;
 }
 
-void Draft::write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch,
-                  std::size_t keep) {
+void Draft::write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch, std::size_t keep,
+                  bool appends) {
+  const auto logged = [&](ByteView part) {
+    files::Write write = log_.write(offset, part, epoch);
+    write.appends = appends;
+    return write;
+  };
   if (keep > 0 && kept_bytes_ < most_kept_bytes) {
-    files::Write head = log_.write(offset, bytes.first(keep), epoch);
+    files::Write head = logged(bytes.first(keep));
     head.kept = text_of(bytes.first(keep));
     kept_bytes_ += keep + sizeof head;
     files::fold(file.own, std::move(head));
     offset += keep;
     bytes = bytes.subspan(keep);
   }
-  if (!bytes.empty()) files::fold(file.own, log_.write(offset, bytes, epoch));
+  if (!bytes.empty()) files::fold(file.own, logged(bytes));
 }
 
 void Draft::truncate(Changes& file, std::uint64_t size, std::uint64_t epoch) {

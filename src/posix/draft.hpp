@@ -23,7 +23,8 @@ class Draft {
   /// Larger calls are not worth keeping.
   std::uint64_t most_kept_call_bytes() const;
   /// The first `keep` bytes also stay in memory, while there is room.
-  void write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch, std::size_t keep);
+  void write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch, std::size_t keep,
+             bool appends = false);
   void truncate(Changes& file, std::uint64_t size, std::uint64_t epoch);
 
   bool has_news() const;

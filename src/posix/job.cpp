@@ -65,20 +65,23 @@ Job::Job(const Settings& settings, const Names& names, const Mpi& mpi)
 }
 
 void Job::note_end() {
-  signs.ended = epoch;
+  if (std::exchange(signs.ended, epoch) != epoch && settings.end != End::close) stubs.set(Mark::ended, epoch);
   signs.opened_after_end = false;
   signs.ended_own_files = signs.opened > 0;
 }
 
 void Job::note_opening(const std::string& name) {
   if (signs.ended_own_files) fail_after_end(name);
+  // Within an epoch, only the mark tells of another rank's sign. A rank's first file may just be slower than
+  // that.
+  signs.opened_after_end = signs.ended > 0 || (signs.opened > 0 && stubs.has(Mark::ended, epoch));
   signs.opened = epoch;
   signs.opened_name = name;
-  signs.opened_after_end = signs.ended > 0;
 }
 
 void Job::publish_sizes() const {
   for (OpenFile* file : open_files) file->publish_size();
+  has_unpublished_sizes = false;
 }
 
 void Job::start_draft() {

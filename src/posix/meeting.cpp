@@ -50,16 +50,18 @@ void wait_for_close(Job& job, std::int64_t opened) {
 void meet(Job& job) {
   job.publish_sizes();
   ++job.epoch;
-  std::array<std::int64_t, 7> facts{static_cast<std::int64_t>(job.signs.ended),
+  std::array<std::int64_t, 8> facts{static_cast<std::int64_t>(job.signs.ended),
                                     static_cast<std::int64_t>(job.signs.opened),
                                     job.signs.opened_after_end,
                                     job.draft->has_changes(),
                                     file_being_written(job) != nullptr,
                                     job.draft->has_news(),
-                                    job.committed.has_read_start()};
+                                    job.committed.has_read_start(),
+                                    job.me.rank == 0 && Clock::now() >= job.next_look};
   job.mpi.keep_largest(facts);
-  const auto [ended, opened, opened_after_end, has_changes, is_writing, has_news, has_read] = facts;
+  const auto [ended, opened, opened_after_end, has_changes, is_writing, has_news, has_read, looks] = facts;
 
+  if (looks != 0) look_for_bypass(job);
   if (has_news != 0) job.draft->share(job.mpi);
   // A rank that writes nothing must begin too, or the version would wait for it.
   if (has_changes != 0) job.draft->transaction();

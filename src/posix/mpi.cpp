@@ -102,7 +102,17 @@ void Mpi::free_info(Word info) const { CALL_MPI(Info_free, &info); }
 
 void Mpi::abort(int code) const { CALL_MPI(Abort, abi_.world, code); }
 
-void Mpi::barrier() const { CALL_MPI(Barrier, communicator_); }
+Word Mpi::copy_of(Word communicator) const {
+  Word copy = 0;
+  CALL_MPI(Comm_dup, communicator, &copy);
+  return copy;
+}
+
+void Mpi::free_communicator(Word communicator) const { CALL_MPI(Comm_free, &communicator); }
+
+void Mpi::barrier(Word communicator) const { CALL_MPI(Barrier, communicator); }
+
+void Mpi::barrier() const { barrier(communicator_); }
 
 void Mpi::keep_largest(std::span<std::int64_t> values) const {
   CALL_MPI(Allreduce, abi_.in_place, values.data(), checked_count(values.size()), abi_.int64, abi_.max,

@@ -25,6 +25,12 @@ class Mpi {
   void free_info(Word info) const;
   void abort(int code) const;
 
+  // All ranks of that communicator make these together.
+
+  Word copy_of(Word communicator) const;
+  void free_communicator(Word communicator) const;
+  void barrier(Word communicator) const;
+
   // All ranks make the calls below together.
 
   void barrier() const;

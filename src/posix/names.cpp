@@ -42,6 +42,14 @@ std::string without_last_slash(const fs::path& path) {
   return text;
 }
 
+/// After a link, ".." does not lead back, so the file system is asked about all up to the last one.
+fs::path without_steps_back(const fs::path& path, std::error_code& failed) {
+  const std::size_t last = path.native().rfind("/../");
+  if (last == std::string::npos) return path;
+  const fs::path rest = path.native().substr(last + 3);
+  return fs::canonical(path.native().substr(0, last + 3), failed) / rest.relative_path();
+}
+
 }  // namespace
 
 std::string checked_pattern(std::string_view pattern, std::string_view flag) {
@@ -81,7 +89,8 @@ std::optional<std::string> Names::find(int folder, const char* path) const {
             whole;
     if (failed) return std::nullopt;
   }
-  const fs::path normal = without_last_slash(whole);
+  const fs::path normal = without_last_slash(without_steps_back(whole, failed));
+  if (failed) return std::nullopt;
   if (auto name = of_interest(normal)) return name;
 
   // Links may lead into the working folder. Following them asks the file system, so most paths are spared.

@@ -74,6 +74,11 @@ std::uint64_t OpenFile::size() const {
   return size;
 }
 
+void OpenFile::grow_to(std::uint64_t size) {
+  unpublished_size_ = std::max(unpublished_size_, size);
+  has_unpublished_sizes = true;
+}
+
 // One byte at the end can only grow the stub, whatever other ranks do meanwhile.
 void OpenFile::publish_size() {
   if (unpublished_size_ > 0) write_at(stub_, one_zero, std::exchange(unpublished_size_, 0) - 1);
@@ -111,13 +116,16 @@ Changes& OpenFile::change(bool empties) {
   begin_writing();
   if (!file.pin) {
     if (const CommittedFile* old = committed()) {
-      if (!empties && look().st_size > 0) {
-        fail(Errc::refused,
-             "{} was committed in version {}, and cannot change unless it is first truncated or deleted. If "
-             "its checkpoint had not ended, give another --end{}",
-             quote(name_), old->version, job_.committed.doubt(old->version));
+      const bool overwrites = !empties && old->size > 0;
+      if (overwrites && (flags_ & O_APPEND) != 0) job_.committed.fail_partial_change(id_, name_);
+      if (overwrites) {
+        file.old_bytes = old->size;
+        job_.stubs.set(Mark::overwritten, id_);
       }
       file.made_here = job_.stubs.set(Mark::emptied, id_);
+      // Readers look for the marks when the stub changes.
+      if (overwrites && ::futimens(stub_.get(), nullptr) != 0)
+        fail_errno("touch the stub of " + quote(name_));
     }
     file.changed = true;
     file.pin = open_file(fmt::format("/proc/self/fd/{}", stub_.get()), O_PATH);
@@ -144,11 +152,12 @@ ssize_t OpenFile::write(ByteView bytes, std::optional<off_t> offset) {
   if (!may_write()) return failing_with(EBADF);
   if (offset.value_or(0) < 0) return failing_with(EINVAL);
   if (bytes.empty()) return 0;
-  const std::uint64_t at = (flags_ & O_APPEND) != 0 ? size() : offset ? *offset : position_;
+  const bool appends = (flags_ & O_APPEND) != 0;
+  const std::uint64_t at = appends ? size() : offset ? *offset : position_;
   if (bytes.size() > files::most_file_bytes - at) return failing_with(EFBIG);
-  job_.draft->write(change(false), at, bytes, job_.epoch, bytes_to_keep(bytes.size()));
+  job_.draft->write(change(false), at, bytes, job_.epoch, bytes_to_keep(bytes.size()), appends);
   has_written_ = true;
-  unpublished_size_ = std::max(unpublished_size_, at + bytes.size());
+  grow_to(at + bytes.size());
   if (!offset) position_ = at + bytes.size();
   return static_cast<ssize_t>(bytes.size());
 }
@@ -182,7 +191,11 @@ ssize_t OpenFile::read(ByteSpan into, std::optional<off_t> offset) {
     const bool is_shared = for_all_ && reads_back_ && job_.me.ranks > 1;
     if (!is_shared && (job_.me.ranks > 1 || !file.changed)) check_alone(file);
     const bool knows_all = !is_shared || (current_mpi_call != nullptr && current_mpi_call->follows_meeting);
-    count = file.read_back(at, into, size(), knows_all);
+    if (const CommittedFile* old = job_.committed.find(id_); old != nullptr && !file.old_bytes)
+      file.old_bytes = job_.stubs.has(Mark::overwritten, id_) ? old->size : 0;
+    const auto given = file.read_back(at, into, size(), knows_all);
+    if (!given) job_.committed.fail_partial_change(id_, name_);
+    count = *given;
     if (is_shared) file.readings.push_back({{at, into.size()}, job_.epoch});
   }
   if (!offset) position_ += count;
@@ -224,12 +237,20 @@ int OpenFile::extend(off_t offset, off_t length) {
   if (offset < 0 || length <= 0 || __builtin_add_overflow(offset, length, &end)) return failing_with(EINVAL);
   if (std::cmp_less_equal(end, size())) return 0;
   job_.draft->write(change(false), end - 1, one_zero, job_.epoch, 1);
-  unpublished_size_ = end;
+  grow_to(end);
   return 0;
 }
 
 void OpenFile::close() {
   publish_size();
+  // The commit checks this too, but the version may be half of a checkpoint, and the job may not live so
+  // long.
+  if (writing_ && !for_all_) {
+    const Changes& file = changes();
+    const std::uint64_t old_bytes = file.old_bytes.value_or(0);
+    if (file.made_here && !file.deleted && !cover_old_bytes(file.own, {0, old_bytes}, old_bytes))
+      job_.committed.fail_partial_change(id_, name_);
+  }
   // ROMIO creates a file and closes it, before all ranks open it.
   if (current_mpi_call != nullptr && current_mpi_call->opens) return;
   if (writing_ && (job_.settings.end == End::close ? for_all_ : job_.names.is_end(name_))) job_.note_end();

@@ -51,6 +51,7 @@ class OpenFile {
   bool may_write() const;
   struct stat look() const;
   std::uint64_t size() const;
+  void grow_to(std::uint64_t size);
   Changes& changes();
   /// Null if the file is new, or is being written anew.
   const CommittedFile* committed();

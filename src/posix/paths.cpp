@@ -59,6 +59,7 @@ int deleting(Job& job, const std::string& name, const std::function<int()>& call
 std::optional<bool> rename_stub(Job& job, const Place& from, const Place& to, const RenameCall& call) {
   if (!to.name || !job.names.matches(*to.name)) fail_to_leave(from, to);
   check_way_is_free(job, *to.name);
+  job.stubs.check_has_room(*to.name);
   const std::string source = job.stubs.path_of(*from.name);
   const std::string target = job.stubs.path_of(*to.name);
   const auto about = about_path(source);
@@ -99,6 +100,7 @@ bool opens_stub(const Job& job, const std::string& name, int flags) {
 }
 
 std::shared_ptr<OpenFile> open_stub(Job& job, const std::string& name, int flags, mode_t mode) {
+  job.stubs.check_has_room(name);
   const std::string path = job.stubs.path_of(name);
   const int access = (flags & (O_ACCMODE | O_DIRECTORY | O_PATH)) | O_CLOEXEC;
   const bool may_create = (flags & O_CREAT) != 0;

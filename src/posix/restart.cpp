@@ -75,11 +75,6 @@ void put_back(const Job& job, const std::string& name, const files::Entry& file,
 
 }  // namespace
 
-std::optional<VersionId> find_restart_point(const Run& run, History history) {
-  auto found = attempt([&] { return run.newest_fit(); });
-  return history == History::branch && found.code() == Errc::refused ? std::nullopt : found.value();
-}
-
 std::vector<std::string> restart_words(std::string_view words, const Settings& settings,
                                        const Version& version) {
   const Names rules(settings);
@@ -104,15 +99,12 @@ std::vector<std::string> restart_words(std::string_view words, const Settings& s
 
 std::optional<Version> claim_run(const Job& job) {
   const Settings& settings = job.settings;
-  const auto has_only_unfit = [&] {
-    return !find_restart_point(job.run, settings.history) && job.run.newest();
-  };
-  const bool afresh =
-      job.mpi.broadcast(job.me.rank == 0 && settings.history == History::branch && has_only_unfit());
-  // Where a restart would be refused, the run must still be claimed before its dead jobs' stubs are removed.
-  const commit::query::Agenda only_claim{.goes_back = true, .claims = true};
-  std::optional<Version> version =
-      afresh ? client::meet(job.run, job.me, only_claim, settings.timeout).version : job.run.restart(job.me);
+  if (settings.history == History::branch) {
+    // The run must still be claimed before its dead jobs' stubs are removed.
+    client::meet(job.run, job.me, {.goes_back = true, .claims = true}, settings.timeout);
+    return std::nullopt;
+  }
+  std::optional<Version> version = job.run.restart(job.me);
   if (settings.names_restart && settings.restart != (version ? std::optional(version->id()) : std::nullopt)) {
     fail(Errc::refused,
          "the restart point of {} has changed since the program was given its arguments; start the job again",

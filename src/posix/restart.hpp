@@ -5,15 +5,13 @@
 
 namespace cairn::posix {
 
-/// The run's newest fit version. Where all are unfit, a job that is to branch starts afresh.
-std::optional<VersionId> find_restart_point(const Run& run, History history);
-
 /// Splits `words` at spaces, and fills in {name} and {number}. They come from what the first pattern matches
 /// in the version. Throws Refused if that is not one name or number.
 std::vector<std::string> restart_words(std::string_view words, const Settings& settings,
                                        const Version& version);
 
-/// All ranks call it, and get the restart point. Throws Refused if the program's arguments name another.
+/// All ranks call it, and get the restart point, which a branch does not have. Throws Refused if the
+/// program's arguments name another.
 std::optional<Version> claim_run(const Job& job);
 
 /// Gives each of the version's matching files a stub, and puts back those of --also.

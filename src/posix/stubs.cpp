@@ -3,8 +3,11 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <climits>
+
 #include "base/file.hpp"
 #include "base/result.hpp"
+#include "base/text.hpp"
 #include "client/tree/digest.hpp"
 #include "client/tree/tree.hpp"
 
@@ -38,6 +41,12 @@ bool Stubs::is_of_this_run(std::string_view owner) const {
 std::string Stubs::path_of(std::string_view name) const {
   const std::string leaf = fmt::format(".{}{}{}", files::name_in_parent(name), stub_infix, owner_);
   return names_.path_of(files::join(files::parent_of(name), leaf));
+}
+
+void Stubs::check_has_room(std::string_view name) const {
+  const std::size_t most = NAME_MAX - 1 - stub_infix.size() - owner_.size();
+  if (const std::size_t size = files::name_in_parent(name).size(); size > most && size <= NAME_MAX)
+    fail(Errc::refused, "the name {} is too long for its stub; give it at most {} bytes", quote(name), most);
 }
 
 std::string Stubs::private_folder_of(std::string_view owner) const {

@@ -20,9 +20,11 @@ std::optional<StubName> parse_stub(std::string_view leaf);
 
 /// What ranks tell each other about a file between two meetings, in empty files of the private folder.
 enum class Mark : std::uint8_t {
-  emptied,  ///< It was committed, and has been truncated to be written again.
-  joined,   ///< A rank that did not make it writes to it.
-  crowded,  ///< So does a second one.
+  emptied,      ///< It was committed, and is being written again.
+  overwritten,  ///< That began with no truncation. It is set before `emptied`.
+  joined,       ///< A rank that did not make it writes to it.
+  crowded,      ///< So does a second one.
+  ended,        ///< This one is about an epoch, in place of a file: a rank has seen the sign of an end in it.
 };
 
 class Stubs {
@@ -32,6 +34,8 @@ class Stubs {
   const std::string& owner() const { return owner_; }
   bool is_of_this_run(std::string_view owner) const;
   std::string path_of(std::string_view name) const;
+  /// Throws Refused if the name is too long for a stub's, but not for a real file's.
+  void check_has_room(std::string_view name) const;
   std::string private_folder() const { return private_folder_of(owner_); }
   std::string private_folder_of(std::string_view owner) const;
 

@@ -33,9 +33,13 @@ def refusal(site: Site, case: str, flags: Sequence[str] = BY_MARKER) -> str:
 @pytest.mark.parametrize(("case", "versions"), [
     ("many_calls", 1), ("random_turns", 1), ("same_bytes", 1), ("shared_reads", 1), ("one_name_again", 3),
     ("numbers_are_used_again", 4), ("many_small_datasets", 1), ("other_ends", 2), ("through_a_link", 1),
-    ("by_threads", 1)])
+    ("by_threads", 1), ("appends_in_turn", 1), ("size_after_a_gather", 1), ("end_is_only_read", 2),
+    ("size_before_a_collective_write", 1), ("in_order", 1), ("back_from_a_link", 1), ("scanned", 1),
+    ("written_over", 3)])
 def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: str, versions: int) -> None:
-    plain = Site(site.cluster, site.run, tmp_path / "plain")
+    if case in ("size_before_a_collective_write", "in_order"):
+        site.env = {"OMPI_MCA_io": "romio321"}
+    plain = Site(site.cluster, site.run, tmp_path / "plain", env=site.env)
     plain.launch(2, *CASES, case)
     site.exec(2, BY_MARKER, *CASES, case)
     assert site.saved() == list(range(1, versions + 1)) and site.left() == ["done"]
@@ -54,10 +58,15 @@ def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: st
     ("mapped", "mmap: this call cannot work on \"chk\""),
     ("sent", "sendfile: this call cannot work on \"chk\""),
     ("copied_by_the_kernel", "copy_file_range: this call cannot work on \"chk\""),
+    ("spliced", "splice: this call cannot work on \"chk\""),
+    ("locked", "lockf: this call cannot work on \"chk\""),
+    ("in_a_list", "lio_listio: this call cannot work on \"chk\""),
+    ("hard_linked", "link: this call cannot work on \"chk\""),
     ("as_a_spawned_output", "posix_spawn: this call cannot work on \"chk\""),
     ("closed_by_another_thread", "MPI_File_close: the thread that called MPI_Init has opened"),
     ("as_output", "dup2: this call cannot work on \"chk\""),
     ("reopened", "freopen: this call cannot work on \"chk\""),
+    ("wide_characters", "fwprintf: this call cannot work on \"chk\""),
     ("by_its_descriptor", "is a checkpoint's stub"),
     ("linked", "symlink: this call cannot work on \"chk.b\""),
     ("by_a_child", "\"chk.b\" matches, but was made or changed behind the library's back"),
@@ -70,6 +79,10 @@ def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: st
     ("renamed_in", "rename: \"other\" was written as a real file"),
     ("opened_after_the_end", "open: \"chk.2a\" is opened for writing after the sign"),
     ("opened_late_by_another", "\"chk.b\" is opened for writing after the sign"),
+    ("next_begun_by_another", "\"chk.a\" is opened for writing after the sign"),
+    ("appends_at_once", "ranks 0 and 1 both changed byte 0"),
+    ("long_name", "is too long for its stub"),
+    ("all_by_a_child", "\"chk\" matches, but was made or changed behind the library's back"),
     ("never_closed", "\"chk.log\" is open for writing, so the checkpoint that has ended is not saved"),
     ("never_ended", "the sign that --end names did not follow"),
     ("left_open", "MPI_Finalize: \"chk\" is still open for writing"),
@@ -90,8 +103,10 @@ def test_a_write_after_mpi_is_refused(site: Site) -> None:
     assert site.left() == ["done"]
 
 
-@pytest.mark.parametrize(("case", "words"), [("file_grows", "\"chk.1\" was committed in version 2"),
-                                             ("folder_grows", "the folder \"chk.1\" has new files")])
+@pytest.mark.parametrize(("case", "words"), [
+    *[(case, "\"chk.1\" was committed in version 2")
+      for case in ("file_grows", "start_changes", "end_changes", "header_changes", "old_bytes_are_read")],
+    ("folder_grows", "the folder \"chk.1\" has new files")])
 def test_a_checkpoint_that_goes_on_after_its_end_is_unfit(site: Site, case: str, words: str) -> None:
     assert words in refusal(site, case)
     assert site.saved() == [1, 2] and site.cluster.run("newest", site.run, "--fit").text == "1\n"
@@ -105,6 +120,19 @@ def test_a_job_that_has_not_read_the_restart_point_saves_only_as_a_branch(site: 
     assert site.saved() == [1]
     site.exec(2, [*BY_MARKER, "--history", "branch", "--take-over"], *CASES, "one_checkpoint")
     assert len(site.saved()) == 2
+
+
+def test_a_branch_starts_afresh(site: Site) -> None:
+    flags = [*BY_MARKER, "--also", "*.out", "--restart", "{name}"]
+    site.exec(2, flags, *CASES, "with_side_files")
+    (site.folder / "notes.out").write_text("edited ")
+    site.exec(2, [*flags, "--history", "branch"], *CASES, "with_side_files")
+    assert site.files(2)["notes.out"] == b"edited start "
+    assert "was given []" in site.exec(2, [*flags, "--history", "branch"], *CASES, "arguments")
+    site.exec(2, flags, *CASES, "with_side_files")
+    site.exec(2, [*BY_MARKER, "--history", "branch"], *CASES, "one_name_again")
+    assert [(version["step"], version["abandoned"]) for version in site.cluster.json("ls", site.run)] == [
+        (1, True), (1, True), (1, True), (2, True), (1, False), (2, False), (3, False)]
 
 
 def test_only_a_branch_starts_afresh_where_every_version_is_unfit(site: Site) -> None:
@@ -190,6 +218,8 @@ def test_programs_that_it_cannot_serve_are_refused(site: Site, tmp_path: Path) -
         return site.cluster.run("exec", site.run, *BY_MARKER, "--", program, code=code).err
 
     assert "is linked statically" in error_of(compile_c("static", "int main() {}", "-static"), 2)
+    (privileged := compile_c("privileged", "int main() {}")).chmod(0o2700)
+    assert "is set-ID" in error_of(privileged, 2)
     assert "there is no program" in error_of("no-such-program", 2)
     library = compile_c("libserial.so", "int MPI_Init() { return 0; }", "-shared", "-fPIC")
     serial = compile_c("serial", "int MPI_Init(); int main() { return MPI_Init(); }", os.fspath(library))

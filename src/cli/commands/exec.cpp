@@ -65,7 +65,7 @@ void exec(const Arguments& arguments) {
   const std::string library = preloaded_library();
   {
     const Run run = connect(arguments, false).run(settings.run);
-    if (settings.names_restart) settings.restart = posix::find_restart_point(run, settings.history);
+    if (settings.names_restart && settings.history != History::branch) settings.restart = run.newest_fit();
     if (settings.restart) {
       const auto more =
           posix::restart_words(*arguments.text("--restart"), settings, run.open(*settings.restart));
@@ -107,8 +107,8 @@ Command exec_command() {
         "Arguments to add if the run has a restart point. {name} and {number} stand for what the first "
         "--match names in it"},
        {"--history check|trust|branch",
-        "Before it saves, the program must read the restart point, has its state by other means, or leaves "
-        "it on purpose [check]"},
+        "Before it saves, the program must read the restart point, has its state by other means, or starts "
+        "afresh without it [check]"},
        {"--deadline TIME", "Give up on a checkpoint if a rank has sent nothing of it for this long [1h]"},
        {"--take-over", "Claim the run even while another job is writing it"}},
       {"mpirun cairn exec sim --match 'chk*.h5' --end close --restart '--from {name}' -- ./solver",

@@ -37,6 +37,7 @@ struct Left {
 std::optional<std::uint64_t> first_in_doubt(const Left& a, const Left& b) {
   if (a.range.end() <= b.range.offset) return std::nullopt;
   const Range shared{b.range.offset, std::min(a.range.end(), b.range.end()) - b.range.offset};
+  if (a.write->appends || b.write->appends) return shared.offset;
   if (a.is_kept() && b.is_kept()) {
     const std::string_view bytes = a.kept(shared);
     const std::size_t same = std::ranges::mismatch(bytes, b.kept(shared)).in1 - bytes.begin();
@@ -134,6 +135,7 @@ void fold(std::vector<Write>& writes, Write next) {
       break;
     next.extent = last.extent;
     next.digest += last.digest;
+    next.appends |= last.appends;
   }
   writes.push_back(std::move(next));
 }

@@ -18,6 +18,7 @@ struct Write {
   std::uint64_t epoch = 0;   ///< A higher one came later. Within one, only a rank's own writes have an order.
   std::uint64_t digest = 0;  ///< Of the calls' offsets and bytes.
   std::string kept;          ///< All its bytes, or none. The caller sets it. Such a write is never folded.
+  bool appends = false;      ///< The caller sets it. Its place was the file's end, so no other rank's can be.
 };
 
 /// All that one rank writes to the files of one version.
@@ -53,7 +54,7 @@ std::vector<std::uint64_t> pieces_touched(const Entry& file, const Extent& exten
 /// Checks and puts a piece's page. `writes` are those of all ranks, each rank's in its own order; any that
 /// miss the piece are ignored. Throws Invalid, naming file, byte and ranks, if two ranks leave bytes at one
 /// place in one epoch that are not known to be equal. They are if both are kept and match, if both writes
-/// came from the same calls with the same bytes, or if both are truncations.
+/// came from the same calls with the same bytes, or if both are truncations, but never if one appends.
 void put_page(const PutBlock& put, const Entry& file, std::uint64_t piece, std::span<const Write> writes);
 
 /// Puts a file whole, as `save` would, and returns its entry.

@@ -17,9 +17,14 @@ constexpr int most_descriptors = 1 << 20;
 constinit std::atomic<Use> uses[most_descriptors]{};
 constinit std::atomic<int> used_below = 0;
 
-/// An end file's is null, and shares only its count of copies.
-std::map<int, std::shared_ptr<OpenFile>>& files_by_descriptor() {
-  static auto* files = new std::map<int, std::shared_ptr<OpenFile>>;
+/// What the copies of a descriptor share.
+struct Watched {
+  std::shared_ptr<OpenFile> file;        ///< Null for an end file.
+  std::optional<Fingerprint> as_opened;  ///< Of an end file that may only be read.
+};
+
+std::map<int, std::shared_ptr<Watched>>& files_by_descriptor() {
+  static auto* files = new std::map<int, std::shared_ptr<Watched>>;
   return *files;
 }
 
@@ -28,7 +33,7 @@ Use use_of(int descriptor) {
                                                           : uses[descriptor].load(std::memory_order_relaxed);
 }
 
-void enter(int descriptor, Use use, std::shared_ptr<OpenFile> file) {
+void enter(int descriptor, Use use, std::shared_ptr<Watched> file) {
   if (descriptor >= most_descriptors) fail(Errc::refused, "the program has over a million descriptors");
   files_by_descriptor()[descriptor] = std::move(file);
   uses[descriptor] = use;
@@ -40,12 +45,23 @@ int give_descriptor(std::shared_ptr<OpenFile> file) {
   if (descriptor < 0) fail_errno("open " + quote(file->name()));
   if (descriptor <= STDERR_FILENO)
     fail(Errc::refused, "{} would become a standard stream", quote(file->name()));
-  enter(descriptor, Use::checkpoint, std::move(file));
+  enter(descriptor, Use::checkpoint, std::make_shared<Watched>(Watched{std::move(file)}));
   return descriptor;
 }
 
-void watch_end_file(int descriptor) {
-  enter(descriptor, Use::end_file, std::shared_ptr<OpenFile>(std::make_shared<char>(), nullptr));
+struct stat about_end_file(int descriptor) {
+  struct stat about{};
+  if (::fstat(descriptor, &about) != 0) fail_errno("look at the file that ends a checkpoint");
+  return about;
+}
+
+// Fortran opens for both what it only reads. An empty file has nothing to read, so it is being touched.
+void watch_end_file(int descriptor, int flags) {
+  const auto watched = std::make_shared<Watched>();
+  if (const struct stat about = about_end_file(descriptor);
+      (flags & O_ACCMODE) == O_RDWR && about.st_size > 0)
+    watched->as_opened = fingerprint_of(about);
+  enter(descriptor, Use::end_file, watched);
 }
 
 void note_close(Job& job, int descriptor) {
@@ -53,7 +69,9 @@ void note_close(Job& job, int descriptor) {
   if (!closed) return;
   uses[descriptor] = Use::other;
   if (closed.mapped().use_count() > 1) return;
-  closed.mapped() ? closed.mapped()->close() : job.note_end();
+  const auto& [file, as_opened] = *closed.mapped();
+  if (file) return file->close();
+  if (!as_opened || *as_opened != fingerprint_of(about_end_file(descriptor))) job.note_end();
 }
 
 /// Such paths would open the stub itself.
@@ -74,7 +92,7 @@ bool is_checkpoint_descriptor(int descriptor) { return use_of(descriptor) == Use
 
 bool is_watched(int descriptor) { return use_of(descriptor) != Use::other; }
 
-OpenFile& file_of(int descriptor) { return *files_by_descriptor().at(descriptor); }
+OpenFile& file_of(int descriptor) { return *files_by_descriptor().at(descriptor)->file; }
 
 void note_copy(int descriptor, int copy) {
   enter(copy, use_of(descriptor), files_by_descriptor().at(descriptor));
@@ -105,7 +123,7 @@ int open_path(const char* call, int folder, const char* path, int flags, mode_t 
   const int descriptor = real();
   if (descriptor >= 0 && writes) {
     with_job(call, [&](Job& job) {
-      if (job.names.is_end(*name)) watch_end_file(descriptor);
+      if (job.names.is_end(*name)) watch_end_file(descriptor, flags);
     });
   }
   return descriptor;

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 
 #include <cstring>
+#include <thread>
 
 #include "base/text.hpp"
 #include "posix/hooks/hook.hpp"
@@ -17,6 +18,7 @@ using MpiFile = void*;
 struct FileUse {
   bool for_all = false;
   bool writes = false;
+  Word group = 0;  ///< If it writes: a communicator of the ranks that have opened it.
 };
 
 /// The checkpoints' files that are open through MPI. The job's lock guards it.
@@ -87,13 +89,22 @@ int initialise(const Call& call) {
   return code;
 }
 
+/// Another rank may look at a stub's size as soon as it hears from this one. A meeting may hold the lock
+/// while it waits for this very message, but it has published all.
+void before_signal(const char* name) {
+  while (has_unpublished_sizes && !Inside::now() && job_runs()) {
+    if (const std::unique_lock lock(job_mutex(), std::try_to_lock); lock)
+      return with_job(name, [](Job& job) { job.publish_sizes(); });
+    std::this_thread::yield();
+  }
+}
+
 /// For a call that no rank leaves before all have come.
 template <class Call>
 int meet_after(const char* name, Word communicator, const Call& call) {
   const Outermost outermost;
+  before_signal(name);
   if (!outermost || !started_mpi || !job_runs()) return call();
-  // Other ranks may look at a stub's size as soon as they are through.
-  with_job(name, [](Job& job) { job.publish_sizes(); });
   const int code = call();
   if (code == 0 && is_of_all(name, communicator)) hold_meeting(name);
   return code;
@@ -115,6 +126,24 @@ std::optional<FileUse> use_of_file(const Outermost& outermost, MpiFile file) {
   return found == mpi_files().end() ? std::nullopt : std::optional(found->second);
 }
 
+/// For calls on a file's group. They may wait for other ranks, so they do not hold the lock.
+template <class Work>
+auto with_mpi(const char* call, const Work& work) try {
+  const Mpi& mpi = *running_mpi();
+  const Inside inside;
+  return work(mpi);
+} catch (const std::exception& error) {
+  stop(call, error.what());
+}
+
+/// Without aggregation, a collective call would wait for no rank. But programs count on that, as when all
+/// take the file's size and then write there, and so does ROMIO for the order of its shared pointer.
+void wait_for_group(const char* call, const FileUse& use) {
+  if (!use.writes) return;
+  before_signal(call);
+  with_mpi(call, [&](const Mpi& mpi) { mpi.barrier(use.group); });
+}
+
 /// MPI-IO takes a kind of file system before a colon.
 const char* without_prefix(const char* path) {
   const std::size_t letters = std::strspn(path, "abcdefghijklmnopqrstuvwxyzABCDEFGHIJKLMNOPQRSTUVWXYZ2");
@@ -131,7 +160,7 @@ int open_mpi_file(FileOpen real, Word communicator, const char* path, Word mode,
   if (!name || !with_job(call, [&](Job& job) { return job.names.matches(*name); }))
     return real(communicator, path, mode, info, file);
 
-  const FileUse use{is_of_all(call, communicator), (mode & mode_read_only) == 0};
+  FileUse use{is_of_all(call, communicator), (mode & mode_read_only) == 0};
   const auto [plain_path, hints] = with_job(call, [&](Job& job) {
     if (use.writes && !use.for_all && job.settings.end == End::close) {
       fail(Errc::refused,
@@ -148,6 +177,8 @@ int open_mpi_file(FileOpen real, Word communicator, const char* path, Word mode,
     return real(communicator, path, mode, hints, file);
   };
   const int code = use.for_all ? meet_around(call, about, open) : during(about, open);
+  if (code == 0 && use.writes)
+    use.group = with_mpi(call, [&](const Mpi& mpi) { return mpi.copy_of(communicator); });
   with_job(call, [&, hints = hints](Job& job) {
     if (use.writes) job.mpi.free_info(hints);
     if (code == 0) mpi_files()[*file] = use;
@@ -161,6 +192,7 @@ int change_file(const char* name, MpiFile file, const Call& call, bool closes = 
   const auto use = use_of_file(outermost, file);
   if (!use) return call();
   if (closes) with_job(name, [&](Job&) { mpi_files().erase(file); });
+  if (closes && use->writes) with_mpi(name, [&](const Mpi& mpi) { mpi.free_communicator(use->group); });
   return use->for_all ? meet_around(name, {}, call) : during({}, call);
 }
 
@@ -173,12 +205,25 @@ int write_file(const char* name, MpiFile file, int count, Word type, bool collec
   if (!use) return call();
   const bool orders = collective && use->for_all;
   if (orders) check_thread(name);
+  if (collective) wait_for_group(name, *use);
   const std::uint64_t bytes = with_job(name, [&](Job& job) {
     if (orders) ++job.epoch;
     return job.mpi.bytes_in(count, type);
   });
   const int code = during({.bytes = bytes}, own);
   if (orders) with_job(name, [](Job& job) { ++job.epoch; });
+  return code;
+}
+
+/// For the other collective calls that move bytes.
+template <class Call>
+int in_step(const char* name, MpiFile file, const Call& call) {
+  const Outermost outermost;
+  const auto use = use_of_file(outermost, file);
+  if (!use) return call();
+  wait_for_group(name, *use);
+  const int code = during({}, call);
+  wait_for_group(name, *use);
   return code;
 }
 
@@ -237,6 +282,11 @@ int finalise(const Call& call) {
         });                                                                                                  \
   }
 
+#define IN_STEP(name)                                                          \
+  HOOK(int, name, MpiFile file, Word a, Word b, Word c, Word d) {              \
+    return in_step(#name, file, [&] { return NEXT(name)(file, a, b, c, d); }); \
+  }
+
 #define MPI_HOOKS(P)                                                                                         \
   HOOK(int, P##MPI_Init, int* count, char*** words) {                                                        \
     return initialise([&] { return NEXT(P##MPI_Init)(count, words); });                                      \
@@ -269,6 +319,16 @@ int finalise(const Call& call) {
   HOOK(int, P##MPI_File_set_size, MpiFile file, Word size) {                                                 \
     return change_file("MPI_File_set_size", file, [&] { return NEXT(P##MPI_File_set_size)(file, size); });   \
   }                                                                                                          \
+  HOOK(int, P##MPI_File_preallocate, MpiFile file, Word size) {                                              \
+    return change_file("MPI_File_preallocate", file,                                                         \
+                       [&] { return NEXT(P##MPI_File_preallocate)(file, size); });                           \
+  }                                                                                                          \
+  IN_STEP(P##MPI_File_write_ordered)                                                                         \
+  IN_STEP(P##MPI_File_write_ordered_begin)                                                                   \
+  IN_STEP(P##MPI_File_read_ordered)                                                                          \
+  IN_STEP(P##MPI_File_read_ordered_begin)                                                                    \
+  IN_STEP(P##MPI_File_write_all_begin)                                                                       \
+  IN_STEP(P##MPI_File_write_at_all_begin)                                                                    \
   HOOK(int, P##MPI_File_set_atomicity, MpiFile file, int atomic) {                                           \
     return set_atomicity(file, atomic, [&] { return NEXT(P##MPI_File_set_atomicity)(file, atomic); });       \
   }                                                                                                          \
@@ -277,8 +337,45 @@ int finalise(const Call& call) {
   FILE_TRANSFERS(P, _at, (MpiFile file, Word at, void* cells, int count, Word type, void* status), file, at, \
                  cells, count, type, status)
 
+// None of these has over twelve arguments. The words that a caller has not given are passed on, and never
+// used.
+#define SIGNAL_AS(name)                                                                                   \
+  HOOK(int, name, Word a, Word b, Word c, Word d, Word e, Word f, Word g, Word h, Word i, Word j, Word k, \
+       Word l) {                                                                                          \
+    before_signal(#name);                                                                                 \
+    return NEXT(name)(a, b, c, d, e, f, g, h, i, j, k, l);                                                \
+  }
+#define SIGNAL(name) SIGNAL_AS(MPI_##name) SIGNAL_AS(PMPI_##name)
+
 // Fortran's bindings call the names with a P.
 MPI_HOOKS()
 MPI_HOOKS(P)
+SIGNAL(Send)
+SIGNAL(Bsend)
+SIGNAL(Rsend)
+SIGNAL(Ssend)
+SIGNAL(Isend)
+SIGNAL(Issend)
+SIGNAL(Sendrecv)
+SIGNAL(Sendrecv_replace)
+SIGNAL(Start)
+SIGNAL(Startall)
+SIGNAL(Bcast)
+SIGNAL(Gather)
+SIGNAL(Gatherv)
+SIGNAL(Scatter)
+SIGNAL(Scatterv)
+SIGNAL(Allgather)
+SIGNAL(Allgatherv)
+SIGNAL(Alltoall)
+SIGNAL(Alltoallv)
+SIGNAL(Reduce)
+SIGNAL(Reduce_scatter)
+SIGNAL(Scan)
+SIGNAL(Exscan)
+SIGNAL(Ibarrier)
+SIGNAL(Ibcast)
+SIGNAL(Iallreduce)
+SIGNAL(Win_fence)
 
 }  // namespace cairn::posix

@@ -63,17 +63,38 @@ int adopt_temporary(const char* call, int descriptor, const char* path, int flag
 }
 
 /// Listings show the program's own names, and no stub of another job. ADIOS2 deletes what it does not know.
+/// Returns whether the entry is shown.
+bool translate(dirent& entry) {
+  const auto stub = Inside::now() || !job_runs() ? std::nullopt : parse_stub(entry.d_name);
+  if (!stub) return true;
+  if (stub->leaf.empty() || !is_own_stub(stub->owner)) return false;
+  std::memmove(entry.d_name, stub->leaf.data(), stub->leaf.size());
+  entry.d_name[stub->leaf.size()] = 0;
+  return true;
+}
+
 dirent* next_entry(DIR* folder, dirent* (*real)(DIR*)) {
   for (;;) {
-    dirent* entry = real(folder);
-    const auto stub =
-        entry == nullptr || Inside::now() || !job_runs() ? std::nullopt : parse_stub(entry->d_name);
-    if (!stub) return entry;
-    if (stub->leaf.empty() || !is_own_stub(stub->owner)) continue;
-    std::memmove(entry->d_name, stub->leaf.data(), stub->leaf.size());
-    entry->d_name[stub->leaf.size()] = 0;
-    return entry;
+    if (dirent* entry = real(folder); entry == nullptr || translate(*entry)) return entry;
   }
+}
+
+using Filter = int (*)(const dirent*);
+using Order = int (*)(const void*, const void*);
+
+/// Does the rest of scandir, which has listed all `count` entries.
+int choose_entries(int count, dirent*** list, Filter wanted, Order order) {
+  if (count <= 0) return count;
+  int kept = 0;
+  for (dirent* entry : std::span(*list, count)) {
+    if (translate(*entry) && (wanted == nullptr || wanted(entry) != 0)) {
+      (*list)[kept++] = entry;
+    } else {
+      std::free(entry);
+    }
+  }
+  if (order != nullptr) std::qsort(static_cast<void*>(*list), kept, sizeof(dirent*), order);
+  return kept;
 }
 
 /// The C library's own listings pass no hook, unless it is told which functions to use.
@@ -107,42 +128,45 @@ char* resolve_path(const char* path, const std::function<char*(const char*)>& re
   const mode_t mode = __OPEN_NEEDS_MODE(flags) ? va_arg(rest, mode_t) : 0; \
   va_end(rest)
 
-#define OPENS(suffix)                                                                               \
-  HOOK(int, open##suffix, const char* path, int flags, ...) {                                       \
-    TAKE_MODE;                                                                                      \
-    return open_path("open", AT_FDCWD, path, flags, mode,                                           \
-                     [&] { return REAL(open##suffix)(path, flags, mode); });                        \
-  }                                                                                                 \
-  HOOK(int, openat##suffix, int folder, const char* path, int flags, ...) {                         \
-    TAKE_MODE;                                                                                      \
-    return open_path("openat", folder, path, flags, mode,                                           \
-                     [&] { return REAL(openat##suffix)(folder, path, flags, mode); });              \
-  }                                                                                                 \
-  HOOK(int, __open##suffix##_2, const char* path, int flags) {                                      \
-    return open_path("open", AT_FDCWD, path, flags, 0,                                              \
-                     [&] { return REAL(__open##suffix##_2)(path, flags); });                        \
-  }                                                                                                 \
-  HOOK(int, __openat##suffix##_2, int folder, const char* path, int flags) {                        \
-    return open_path("openat", folder, path, flags, 0,                                              \
-                     [&] { return REAL(__openat##suffix##_2)(folder, path, flags); });              \
-  }                                                                                                 \
-  HOOK(int, creat##suffix, const char* path, mode_t mode) {                                         \
-    return open_path("creat", AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC, mode,                   \
-                     [&] { return REAL(creat##suffix)(path, mode); });                              \
-  }                                                                                                 \
-  HOOK(int, mkstemp##suffix, char* path) {                                                          \
-    return adopt_temporary("mkstemp", REAL(mkstemp##suffix)(path), path, 0);                        \
-  }                                                                                                 \
-  HOOK(int, mkostemp##suffix, char* path, int flags) {                                              \
-    return adopt_temporary("mkostemp", REAL(mkostemp##suffix)(path, flags), path, flags);           \
-  }                                                                                                 \
-  HOOK(int, truncate##suffix, const char* path, off_t size) {                                       \
-    return stub_for_call("truncate", AT_FDCWD, path) ? truncate_path(path, size)                    \
-                                                     : REAL(truncate##suffix)(path, size);          \
-  }                                                                                                 \
-  HOOK(dirent*, readdir##suffix, DIR* folder) { return next_entry(folder, REAL(readdir##suffix)); } \
-  HOOK(int, glob##suffix, const char* pattern, int flags, void* on_error, glob_t* found) {          \
-    return REAL(glob##suffix)(pattern, with_hooked_listing(found, flags), on_error, found);         \
+#define OPENS(suffix)                                                                                \
+  HOOK(int, open##suffix, const char* path, int flags, ...) {                                        \
+    TAKE_MODE;                                                                                       \
+    return open_path("open", AT_FDCWD, path, flags, mode,                                            \
+                     [&] { return REAL(open##suffix)(path, flags, mode); });                         \
+  }                                                                                                  \
+  HOOK(int, openat##suffix, int folder, const char* path, int flags, ...) {                          \
+    TAKE_MODE;                                                                                       \
+    return open_path("openat", folder, path, flags, mode,                                            \
+                     [&] { return REAL(openat##suffix)(folder, path, flags, mode); });               \
+  }                                                                                                  \
+  HOOK(int, __open##suffix##_2, const char* path, int flags) {                                       \
+    return open_path("open", AT_FDCWD, path, flags, 0,                                               \
+                     [&] { return REAL(__open##suffix##_2)(path, flags); });                         \
+  }                                                                                                  \
+  HOOK(int, __openat##suffix##_2, int folder, const char* path, int flags) {                         \
+    return open_path("openat", folder, path, flags, 0,                                               \
+                     [&] { return REAL(__openat##suffix##_2)(folder, path, flags); });               \
+  }                                                                                                  \
+  HOOK(int, creat##suffix, const char* path, mode_t mode) {                                          \
+    return open_path("creat", AT_FDCWD, path, O_WRONLY | O_CREAT | O_TRUNC, mode,                    \
+                     [&] { return REAL(creat##suffix)(path, mode); });                               \
+  }                                                                                                  \
+  HOOK(int, mkstemp##suffix, char* path) {                                                           \
+    return adopt_temporary("mkstemp", REAL(mkstemp##suffix)(path), path, 0);                         \
+  }                                                                                                  \
+  HOOK(int, mkostemp##suffix, char* path, int flags) {                                               \
+    return adopt_temporary("mkostemp", REAL(mkostemp##suffix)(path, flags), path, flags);            \
+  }                                                                                                  \
+  HOOK(int, truncate##suffix, const char* path, off_t size) {                                        \
+    return stub_for_call("truncate", AT_FDCWD, path) ? truncate_path(path, size)                     \
+                                                     : REAL(truncate##suffix)(path, size);           \
+  }                                                                                                  \
+  HOOK(dirent*, readdir##suffix, DIR* folder) { return next_entry(folder, REAL(readdir##suffix)); }  \
+  HOOK(int, scandir##suffix, const char* path, dirent*** list, Filter wanted, Order order) {         \
+    return choose_entries(REAL(scandir##suffix)(path, list, nullptr, nullptr), list, wanted, order); \
+  }                                                                                                  \
+  HOOK(int, glob##suffix, const char* pattern, int flags, void* on_error, glob_t* found) {           \
+    return REAL(glob##suffix)(pattern, with_hooked_listing(found, flags), on_error, found);          \
   }
 OPENS()
 OPENS(64)

@@ -6,6 +6,7 @@
 #include <cstdarg>
 #include <cstdio>
 #include <cstring>
+#include <cwchar>
 
 #include "base/text.hpp"
 #include "posix/hooks/descriptors.hpp"
@@ -64,6 +65,12 @@ void check_reopening(const char* path, const char* mode, FILE* stream) {
                    quote(path)));
 }
 
+/// The C library fails these calls on such a stream, and leaves no error in it.
+void check_wide_call(const char* call, FILE* stream) {
+  if (is_checkpoint_descriptor(stream->_fileno))
+    refuse_call(call, stream->_fileno, "use bytes, not wide characters");
+}
+
 int print_to(int descriptor, const char* format, va_list arguments) {
   char* text = nullptr;
   const int size = ::vasprintf(&text, format, arguments);
@@ -98,6 +105,37 @@ HOOK(int, fclose, FILE* stream) {
     before_close("fclose", fd);
   }
   return REAL(fclose)(stream);
+}
+
+#define WIDE(Result, name, parameters, arguments) \
+  HOOK(Result, name, UNWRAP parameters) {         \
+    check_wide_call(#name, stream);               \
+    return REAL(name)(UNWRAP arguments);          \
+  }
+WIDE(wint_t, fgetwc, (FILE * stream), (stream))
+WIDE(wint_t, getwc, (FILE * stream), (stream))
+WIDE(wchar_t*, fgetws, (wchar_t * into, int size, FILE* stream), (into, size, stream))
+WIDE(wint_t, fputwc, (wchar_t letter, FILE* stream), (letter, stream))
+WIDE(wint_t, putwc, (wchar_t letter, FILE* stream), (letter, stream))
+WIDE(int, fputws, (const wchar_t* text, FILE* stream), (text, stream))
+WIDE(int, vfwprintf, (FILE * stream, const wchar_t* format, va_list rest), (stream, format, rest))
+WIDE(int, __vfwprintf_chk, (FILE * stream, int level, const wchar_t* format, va_list rest),
+     (stream, level, format, rest))
+
+HOOK(int, fwprintf, FILE* stream, const wchar_t* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int size = cairn_hook_vfwprintf(stream, format, arguments);
+  va_end(arguments);
+  return size;
+}
+
+HOOK(int, __fwprintf_chk, FILE* stream, int level, const wchar_t* format, ...) {
+  va_list arguments;
+  va_start(arguments, format);
+  const int size = cairn_hook___vfwprintf_chk(stream, level, format, arguments);
+  va_end(arguments);
+  return size;
 }
 
 HOOK(int, vdprintf, int fd, const char* format, va_list arguments) {

@@ -232,6 +232,100 @@ def by_threads() -> None:
 
 
 @case
+def appends_in_turn() -> None:
+    """The file stays open, and only a message says whose turn it is."""
+    with open("chk", "ab", buffering=0) as file:
+        with in_turn():
+            file.write(b"the same")
+        WORLD.bcast(None, root=1)
+    end()
+
+
+@case
+def size_after_a_gather() -> None:
+    file = open_together(mode=MPI.MODE_WRONLY)
+    for part in range(3):
+        WORLD.Allgather(b"x", bytearray(2))
+        at = WORLD.bcast(file.Get_size())
+        file.Write_at_all(at + WORLD.rank * 4, bytes([1 + 2 * part + WORLD.rank]) * 4)
+    file.Close()
+    end()
+
+
+@case
+def size_before_a_collective_write() -> None:
+    """Rank 1 asks late, but a collective write waits for it."""
+    file = open_together(mode=MPI.MODE_WRONLY)
+    for _ in range(100_000 * WORLD.rank):
+        file.Get_position()
+    file.Write_at_all(file.Get_size() + WORLD.rank * 4, bytes([1 + WORLD.rank]) * 4)
+    file.Close()
+    end()
+
+
+@case
+def in_order() -> None:
+    file = open_together(mode=MPI.MODE_WRONLY)
+    file.Preallocate(100)
+    for part in range(50):
+        file.Write_ordered(bytes([part, WORLD.rank]) * (1 + 20_000 * WORLD.rank))
+    file.Close()
+    end()
+
+
+@first_alone
+def back_from_a_link() -> None:
+    os.makedirs("other/inner")
+    os.symlink("other/inner", "link")
+    Path("chk").write_text("the checkpoint")
+    Path("link/../chk").write_text("another file")
+    shutil.rmtree("other")
+    os.remove("link")
+
+
+@first_alone
+def scanned() -> None:
+    Path("chk.b").touch()
+    Path("chk.a").touch()
+    entries = ctypes.POINTER(ctypes.c_void_p)()
+    count = LIBC.scandir(b".", ctypes.byref(entries), None, LIBC.alphasort)
+    name_offset = 19
+    Path("chk").write_bytes(b" ".join(ctypes.string_at(entries[i] + name_offset) for i in range(count)))
+
+
+@case
+def written_over() -> None:
+    """Neither MPI_File_open nor Fortran's default open truncates."""
+    for number, size in enumerate((10 * LARGE, 10 * LARGE, 11 * LARGE), 1):
+        file = open_together()
+        file.Write_at_all(WORLD.rank * size, bytes([2 * number + WORLD.rank]) * size)
+        file.Close()
+        own = create(f"chk.{WORLD.rank}")
+        os.write(own, b"record %d" % number)
+        os.ftruncate(own, 8)
+        os.write(own, os.pread(own, 99, 0) * (9 - number))
+        os.close(own)
+        end()
+
+
+@case
+def end_is_only_read() -> None:
+    """Fortran opens for both what it only reads."""
+    if WORLD.rank == 0:
+        Path("chk.a").write_text("first")
+        Path("done").write_text("1")
+    for name in ("chk.a", "chk.b"):
+        WORLD.Barrier()
+        if WORLD.rank == 0:
+            Path(name).write_text("again")
+            os.close(create("done"))
+    WORLD.Barrier()
+    if WORLD.rank == 0:
+        os.write(marker := create("done"), b"1 2")
+        os.close(marker)
+
+
+@case
 def with_side_files() -> None:
     if WORLD.rank == 0:
         with open("notes.out", "a") as notes:
@@ -362,6 +456,28 @@ def copied_by_the_kernel() -> None:
 
 
 @first_alone
+def spliced() -> None:
+    os.splice(os.pipe()[0], create(), 9)
+
+
+@first_alone
+def locked() -> None:
+    os.lockf(create(), os.F_LOCK, 0)
+
+
+@first_alone
+def in_a_list() -> None:
+    request = (ctypes.c_int * 64)(create())
+    LIBC.lio_listio(0, ctypes.byref(ctypes.pointer(request)), 1, None)
+
+
+@first_alone
+def hard_linked() -> None:
+    Path("chk").write_text("a")
+    os.link("chk", "other")
+
+
+@first_alone
 def as_a_spawned_output() -> None:
     os.posix_spawn("/bin/echo", ["echo"], os.environ, file_actions=[(os.POSIX_SPAWN_DUP2, create(), 1)])
 
@@ -380,6 +496,13 @@ def as_output() -> None:
 @first_alone
 def reopened() -> None:
     LIBC.freopen(b"chk", b"w", ctypes.c_void_p(LIBC.fopen(b"/dev/null", b"w")))
+
+
+@first_alone
+def wide_characters() -> None:
+    stream = ctypes.c_void_p(LIBC.fopen(b"chk", b"w"))
+    LIBC.fwprintf(stream, "lost")
+    LIBC.fclose(stream)
 
 
 @first_alone
@@ -469,6 +592,47 @@ def opened_late_by_another() -> None:
 
 
 @case
+def next_begun_by_another() -> None:
+    """Rank 1 writes, rank 0 gives the sign, and the only barrier is in the middle of a checkpoint."""
+    for step in "12":
+        if WORLD.rank == 1:
+            Path("chk.a").write_text(step)
+        WORLD.Barrier()
+        if WORLD.rank == 1:
+            Path("chk.b").write_text(step)
+        WORLD.gather(None)
+        if WORLD.rank == 0:
+            Path("done").write_text(step)
+        WORLD.bcast(None)
+
+
+@case
+def appends_at_once() -> None:
+    with open("chk", "ab", buffering=0) as file:
+        file.write(b"the same")
+        Path(f"wrote{WORLD.rank}").touch()
+        while not os.path.exists(f"wrote{1 - WORLD.rank}"):
+            os.sched_yield()
+    end()
+
+
+@first_alone
+def long_name() -> None:
+    """Like a C++ stream, it does not look at the error."""
+    Path("chk.a").write_text("a")
+    LIBC.fopen(b"chk" + 240 * b"b", b"w")
+
+
+@case
+def all_by_a_child() -> None:
+    """No sign is ever seen, and the job runs until it is stopped."""
+    if WORLD.rank == 0:
+        subprocess.run("echo a > chk; echo > done", shell=True, check=True)
+    while True:
+        WORLD.Barrier()
+
+
+@case
 def never_closed() -> None:
     create("chk.log")
     save("chk.1")
@@ -519,6 +683,45 @@ def file_grows() -> None:
         with open("chk.1", "a") as file:
             file.write("the rest")
     end()
+
+
+def change_committed(work: Callable[[int], object]) -> None:
+    save("chk.0")
+    save("chk.1", "half")
+    if WORLD.rank == 1:
+        work(file := create("chk.1"))
+        os.close(file)
+        got("no refusal")
+    end()
+
+
+def change_together(at: int, data: bytes) -> None:
+    save("chk.0")
+    save("chk.1", "half")
+    file = open_together("chk.1")
+    file.Write_at_all(at, data)
+    file.Close()
+    end()
+
+
+@case
+def start_changes() -> None:
+    change_together(0, b"H")
+
+
+@case
+def end_changes() -> None:
+    change_together(1, b"the rest")
+
+
+@case
+def header_changes() -> None:
+    change_committed(lambda file: os.write(file, b"H"))
+
+
+@case
+def old_bytes_are_read() -> None:
+    change_committed(lambda file: got(os.pread(file, 4, os.write(file, b"H"))))
 
 
 @case
