@@ -38,6 +38,14 @@ The audit gives the list only if the log ends with this catalog's entry, since i
 
 A node that starts on an ancestor's log still waits for most of all nodes. A list in its folder would not let it go on alone: a trial's folder lists our founding too, and its catalog would outrank ours.
 
+## An independent check
+
+A tester (a model) upgraded clusters of the real 0.4.0 that had been recovered, and then killed with two unpersisted versions and a fence. Each opened whole, also with one wiped folder.
+They took their backup from before the recovery, at the first start too, and refused the archives of a stranger and of a trial that 0.4.0 had written.
+Nodes do start on a stranger's archive of a lower incarnation. They wait for the operator, and no file of that archive changed under any form of `recover`.
+
+Two rewritten tests had become weaker. Once every known owner is fenced, only a job that has neither a version nor the run shows that the log keeps fences. And nodes that wait on blank folders no longer tested a mount over a running node. Both cases are back.
+
 ## The cost
 
 `--older-archive` used to take a backup that the cluster had gone back from, and dropped those versions from its log. That backup is the same log as the original in use, so it is refused now.

@@ -55,6 +55,12 @@ when it returns would be too late, since a version that is open after the upgrad
 
 The old floor is not carried over. It guarded against two or more old disks. Commits that such a catalog lacks come back from the notes, and a catalog that is behind the archive halts.
 
+## A line in two runs
+
+A displaced commit moves to a run of its own, and its base stays. A tester (a model) found the code that took a line to lie in one run. A prune took the base of a moved commit that was not yet persisted,
+which a recovery then gives up. A loss, an unfit mark and an eviction's look reached the first moved heir, but not its heirs. Each now looks for a version's heirs in that version's run.
+No stored sample has a displaced commit with a base, so the prune and the loss have unit tests only.
+
 ## Crashes
 
 A node imports, and then marks its `memory` file with a format that the old releases refuse. Before the mark the imported state has never been used, so it is simply imported again,

@@ -10,7 +10,9 @@ from faults.cluster import wait_for
 from support import UNAVAILABLE, MiB, Start, check, drain_held, keep_unpersisted, put
 
 
-def test_a_node_takes_the_folder_that_is_mounted_over_its_own(start: Start, tmp_path: Path) -> None:
+@pytest.mark.parametrize("running", [False, True])
+def test_a_node_takes_the_folder_that_is_mounted_over_its_own(start: Start, tmp_path: Path,
+                                                              running: bool) -> None:
     point, device = tmp_path / "point", tmp_path / "device"
     cluster = start("--nodes", 4, "--capacity", "256MiB")
     with drain_held(cluster):
@@ -24,8 +26,12 @@ def test_a_node_takes_the_folder_that_is_mounted_over_its_own(start: Start, tmp_
     config = cluster.dir / "cluster.toml"
     config.write_text(re.sub(r'(?m)^folder = "', f'folder = "{point}/', config.read_text()))
     for node in range(4):
+        if running:
+            (point / f"node-{node}").mkdir()
+            (point / f"node-{node}/new").touch()
         cluster.start_node(node, "unshare", "-rm")
-    cluster.wait_status("the empty folders", lambda status: "is blank" in str(status["problems"]))
+    problem = "the catalog is lost" if running else "is blank"
+    cluster.wait_status("the empty folders", lambda status: problem in str(status["problems"]))
 
     for node in range(4):
         subprocess.run(["nsenter", f"-t{cluster.group(node)}", "-U", "-m", "--preserve-credentials",

@@ -24,7 +24,9 @@ def test_a_fence_outlives_the_catalogs_without_a_version(start: Start, tmp_path:
     archive = tmp_path / "archive"
     cluster = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", archive)
     persist(cluster, "r", "--job", "old")
-    cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", "the-heir", "--take-over")
+    # The second has no version and is not the owner, so only its fence tells of it.
+    for job in ("second", "the-heir"):
+        cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", job, "--take-over")
     wait_for("the fence's entry", lambda: entries_with_the_fence(archive), 60)
     if lost != "nothing":
         for run in ("other", "last"):
@@ -38,7 +40,7 @@ def test_a_fence_outlives_the_catalogs_without_a_version(start: Start, tmp_path:
         entries_with_the_fence(archive)[0].unlink()
     cluster.up()
     cluster.run("recover", "--yes")
-    for job in ("old", "the-heir"):
+    for job in ("old", "second", "the-heir"):
         assert "new job token" in put(cluster, "r", 3, KiB, "--job", job, code=REFUSED).err
     put(cluster, "r", 3, KiB, "--job", "third")
 
