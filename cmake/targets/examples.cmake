@@ -13,6 +13,7 @@ function(cairn_example name)
 endfunction()
 
 cairn_example(minimal examples/minimal.cpp)
+cairn_example(background examples/background.cpp)
 
 cairn_example(p4est_advection examples/p4est/main.cpp examples/p4est/solver.cpp examples/p4est/checkpoint.cpp)
 target_link_libraries(p4est_advection PRIVATE p4est sc PkgConfig::mpi CLI11::CLI11)

@@ -245,10 +245,13 @@ typedef struct cairn_write_options {
 
 typedef struct cairn_write_stats {
   size_t struct_size;
-  uint64_t bytes;         ///< What this rank put.
-  uint64_t stored_bytes;  ///< The same after compression, without parity.
-  int64_t room_wait_ns;   ///< Time that this rank was held back for room.
-  int64_t finished_ns;    ///< When all of this rank's shards were durable, since 1970.
+  uint64_t bytes;          ///< What this rank put.
+  uint64_t stored_bytes;   ///< The same after compression, without parity.
+  int64_t room_wait_ns;    ///< Time that this rank was held back for room.
+  int64_t finished_ns;     ///< When all of this rank's shards were durable, since 1970.
+  uint64_t spooled_bytes;  ///< What passed through the spool's disk.
+  int64_t blocked_ns;      ///< After cairn_commit_async: for how long the begin and the puts had to wait.
+  char blocked_by[256];    ///< The main reason, if they did.
 } cairn_write_stats;
 
 /// Begins the job's next version, under an ID that the store gives to all its ranks.

@@ -37,9 +37,8 @@ struct StoreOptions {
   /// ranks does not count: WriteOptions bounds those.
   Millis timeout = std::chrono::seconds(60);
   /// For data on its way in or out, keys apart. What has been used is kept for the next version.
-  /// More does not shorten a commit, but lets `put` return sooner: with 256 MiB, a rank's 150 MB blocked it
-  /// for 0.1 s in place of 0.45. It is small because every rank takes it from the application. Raise it to
-  /// the rank's data plus 64 MiB if you use commit_async. See journal/writer-cpu.md.
+  /// More does not shorten a commit, but lets a rank's compressed data wait in memory for commit_async. It is
+  /// small because every rank takes it from the application. Raise it if there is no `spool`.
   std::size_t memory_bytes = std::size_t{64} << 20;
   bool compress = true;
   /// Threads that share the compression and decompression of a large block: at most one for each 8 MiB of
@@ -54,6 +53,10 @@ struct StoreOptions {
   /// in frames that make a cell several times dearer to read. `automatic` does so only while the writer would
   /// otherwise wait for the nodes. See docs/formats/frames.md.
   enum class Effort : std::uint8_t { automatic, fast, best } effort = Effort::automatic;
+  /// A folder on the host's own disk, where data waits for commit_async once the memory is full, or "off". If
+  /// empty, $CAIRN_SPOOL or else client.toml's. It cuts the time lost to about an eighth. There is none by
+  /// default, as only a site knows which disk is local and may be worn. See journal/spool.md.
+  std::string spool;
 };
 
 /// One read of Version::get_blocks. A block that was put with no shape has one dimension.
@@ -135,6 +138,8 @@ class CAIRN_API Commit {
  public:
   /// Returns when the version is committed, or throws Aborted, BufferFull or OutcomeUnknown.
   WriteStats wait() const;
+  /// Waits too, but returns the error's message in place of throwing. Empty if the version is saved.
+  std::optional<std::string> failure() const;
   /// Whether wait would now return or throw at once, after waiting up to `limit` for that.
   bool ready(Millis limit = Millis(0)) const;
 
@@ -155,7 +160,7 @@ class CAIRN_API Transaction {
 
   VersionId id() const;
 
-  /// The memory is reusable on return. Blocks while the memory budget is used up. A block of numbers gets
+  /// The memory is reusable on return. Blocks while memory and spool are full. A block of numbers gets
   /// their type, and the put throws Invalid if the layout states another.
   void put(std::string_view key, Pointer<const void> data, std::size_t size, const Layout& layout = {});
   /// Puts a contiguous container, such as a vector or string, with its element type. Throws Invalid for a
@@ -204,12 +209,13 @@ class CAIRN_API Transaction {
   void advance();
 
   /// Returns when every rank has finished and the version is saved.
-  WriteStats commit() { return commit_async().wait(); }
-  /// Returns at once, so the program is blocked only by its puts: for 0.1 s of a 0.5 s commit, if
-  /// memory_bytes holds its data. `commit` waits because nothing is saved until then, and because sending
-  /// competes with the computation for cores. Use this when memory and some CPU are to spare. See
-  /// journal/writer-cpu.md.
-  Commit commit_async();
+  WriteStats commit() { return start_commit(false).wait(); }
+  /// Returns at once, so the program is blocked only by its puts, if the memory or the spool holds its
+  /// compressed data. Nothing is saved until the commit has ended. The rank's next begin waits until this
+  /// version is sent. See docs/background.md.
+  Commit commit_async() { return start_commit(true); }
+  /// For wrappers. If it is not `in_background`, the caller will wait, and its core is free to compress.
+  Commit start_commit(bool in_background);
   /// Aborts the version for all ranks. Throws Refused if it has already committed.
   void abort(std::string_view reason = "aborted by the application");
   WriteStats stats() const;

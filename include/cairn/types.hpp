@@ -81,6 +81,10 @@ struct WriteStats {
   std::uint64_t stored_bytes = 0;                  ///< The same after compression, without parity.
   std::chrono::nanoseconds room_wait{0};           ///< Time that this rank was held back for room.
   std::chrono::system_clock::time_point finished;  ///< When all of this rank's shards were durable.
+  std::uint64_t spooled_bytes = 0;                 ///< What passed through the spool's disk.
+  /// After commit_async: for how long begin and the puts had to wait, and the main reason, if they did.
+  std::chrono::nanoseconds blocked{0};
+  std::string blocked_by;
 };
 
 enum class State : std::uint8_t { open, finished, committed, persisted, aborted, lost, pruned };

@@ -259,7 +259,7 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
     return {.archive = read_archive_alone(top)};
   }
   if (top.has("archive")) return read_cluster(top).for_clients();
-  top.allow_only({"format", "cluster", "secret", "tls", "nodes"});
+  top.allow_only({"format", "cluster", "secret", "tls", "nodes", "spool", "spool_size"});
   ClientConfig config{.secret = top.text("secret"), .tls = top.tls("tls", Tls::on)};
   if (config.secret.empty()) top.reject("secret", "must not be empty");
   std::set<Address> seen;
@@ -270,6 +270,9 @@ ClientConfig load_client_config(const std::filesystem::path& file) {
   });
   check_node_count(top, "nodes", seen.size());
   config.cluster = read_cluster_name(top);
+  if (top.has("spool")) config.spool.folder = top.path("spool");
+  config.spool.bytes = top.size("spool_size", 0);
+  if (top.has("spool_size") && config.spool.bytes == 0) top.reject("spool_size", "must be above 0");
   top.demand_private();
   return config;
 }

@@ -37,12 +37,19 @@ struct ArchiveConfig {
   Tls tls = Tls::on;  ///< Unless it is off, an http:// endpoint must be on loopback.
 };
 
+/// Where on a writer's own host the frames of a background commit wait, once its memory is full.
+struct SpoolConfig {
+  std::filesystem::path folder;  ///< None if empty.
+  std::uint64_t bytes = 0;       ///< For all processes that use the folder. 0 for half of what is free.
+};
+
 struct ClientConfig {
   std::string secret;
   std::vector<Address> nodes;            ///< By node number. A retired node has an empty one.
   std::optional<ArchiveConfig> archive;  ///< Instead of all the rest, to read with no cluster.
   Tls tls = Tls::on;
   std::string cluster;  ///< If given, only nodes with this ClusterConfig::name may answer.
+  SpoolConfig spool;
 };
 
 struct NodeConfig {

@@ -64,10 +64,10 @@ class Stripe {
   }
 
   /// For a frame whose header is still zeros, which have added nothing to the parity.
-  void write_header(std::uint32_t offset, ByteView body) {
-    const std::uint32_t checksum = checksum_of(within(fragments_, offset + frame_header_bytes, body.size()));
-    const FrameHeader header = frame_header({Codec::raw, static_cast<std::uint32_t>(body.size()), body},
-                                            checksum, frame_seed(id_, offset));
+  void write_header(std::uint32_t offset, const FrameBody& body) {
+    const std::uint32_t checksum =
+        checksum_of(within(fragments_, offset + frame_header_bytes, body.bytes.size()));
+    const FrameHeader header = frame_header(body, checksum, frame_seed(id_, offset));
     for (Fragment& fragment : within(fragments_, offset, frame_header_bytes)) {
       std::copy_n(&header[fragment.offset - offset], fragment.bytes.size(), fragment.bytes.data());
       absorb(fragment);
@@ -125,12 +125,17 @@ void SegmentBuilder::add_copy(const FrameBody& body) {
 
 void SegmentBuilder::add_raw(Buffer raw) {
   require(!raw.empty() && raw.size() <= limits::frame_bytes, "a frame has 1 to frame_bytes raw bytes");
-  raw_frames_.push_back({size_, raw});
+  const std::uint32_t size = raw.size();
+  add_body(std::move(raw), Codec::raw, size);
+}
+
+void SegmentBuilder::add_body(Buffer body, Codec codec, std::uint32_t raw_bytes) {
+  raw_frames_.push_back({size_, {codec, raw_bytes, body}});
   end_part();
   copy(ByteView(zeros).first(frame_header_bytes));
   end_part();
-  size_ += raw.size();
-  parts_.push_back(std::move(raw));
+  size_ += body.size();
+  parts_.push_back(std::move(body));
 }
 
 std::vector<ShardRecord> SegmentBuilder::cut(const SegmentRef& segment) && {

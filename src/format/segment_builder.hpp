@@ -16,6 +16,8 @@ class SegmentBuilder {
   void add_copy(const FrameBody& body);
   /// Adds a frame that is stored as it is. `raw` must not change while anything refers to it.
   void add_raw(Buffer raw);
+  /// The same for a body that has been compressed into memory of its own.
+  void add_body(Buffer body, Codec codec, std::uint32_t raw_bytes);
   /// The k + 2 shards of `segment`, which has this ID and size.
   std::vector<ShardRecord> cut(const SegmentRef& segment) &&;
 
@@ -23,7 +25,7 @@ class SegmentBuilder {
   /// A frame whose header is zeros until `cut` has read its body.
   struct RawFrame {
     std::uint32_t offset;
-    ByteView body;
+    FrameBody body;
   };
 
   void copy(ByteView bytes);

@@ -74,10 +74,13 @@ const char* name_of(cairn::Errc code) {
 
 class Client {
  public:
-  /// With this much memory, a test's put returns even while the buffer has no room for it.
+  /// With this much memory, a test's put returns even while the buffer has no room for it. With a spool, it
+  /// has the least, so that small versions reach the disk.
   Client(cairn::Millis timeout, const std::string& archive)
       : store_(cairn::Store::connect(
-            {.timeout = timeout, .memory_bytes = std::size_t{128} << 20, .archive = archive})) {}
+            {.timeout = timeout,
+             .memory_bytes = std::size_t{std::getenv("CAIRN_SPOOL") != nullptr ? 8U : 128U} << 20,
+             .archive = archive})) {}
 
   /// The checker judges the commits that it did not ask about, so their failures are not this program's.
   void wait_for_the_rest() {
@@ -117,6 +120,8 @@ class Client {
     } else if (op == "finish") {
       if (const auto old = commits_.extract(id)) replaced_.push_back(old.mapped());
       commits_.emplace(id, open_.at(id).commit_async());
+    } else if (op == "commit") {
+      open_.at(id).commit();
     } else if (op == "abort") {
       open_.at(id).abort();
     } else if (op == "mark") {
@@ -214,7 +219,11 @@ class Client {
     const auto transaction = open_.extract(id);
     const cairn::Commit commit = commits_.at(id);
     commits_.erase(id);
-    return {{"room_wait_s", std::chrono::duration<double>(commit.wait().room_wait).count()}};
+    const cairn::WriteStats stats = commit.wait();
+    return {{"room_wait_s", std::chrono::duration<double>(stats.room_wait).count()},
+            {"spooled_bytes", stats.spooled_bytes},
+            {"blocked_s", std::chrono::duration<double>(stats.blocked).count()},
+            {"blocked_by", stats.blocked_by}};
   }
 
   /// Keeps the version for `read` and `cell`.

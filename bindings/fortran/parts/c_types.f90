@@ -91,6 +91,8 @@ module cairn_c_types
   type, bind(c) :: c_write_stats
     integer(c_size_t) :: struct_size = 0
     integer(c_int64_t) :: bytes = 0, stored_bytes = 0, room_wait_ns = 0, finished_ns = 0
+    integer(c_int64_t) :: spooled_bytes = 0, blocked_ns = 0
+    character(kind=c_char) :: blocked_by(256) = c_null_char
   end type
 
   type, bind(c) :: c_array_info

@@ -11,6 +11,9 @@ module cairn_writing
     integer(int64) :: stored_bytes = 0  !< The same after compression, without parity.
     integer(int64) :: room_wait_ns = 0  !< Time that this rank was held back for room.
     integer(int64) :: finished_ns = 0  !< When all of this rank's shards were durable, since 1970.
+    integer(int64) :: spooled_bytes = 0  !< What passed through the spool's disk.
+    integer(int64) :: blocked_ns = 0  !< After cairn_commit_async: for how long the begin and the puts had to wait.
+    character(256) :: blocked_by = ''  !< The main reason, if they did.
   end type
 
   abstract interface
@@ -302,7 +305,9 @@ contains
 
     theirs%struct_size = c_sizeof(theirs)
     code = c_stats(transaction%handle, theirs)
-    stats = cairn_write_stats(theirs%bytes, theirs%stored_bytes, theirs%room_wait_ns, theirs%finished_ns)
+    stats = cairn_write_stats(theirs%bytes, theirs%stored_bytes, theirs%room_wait_ns, theirs%finished_ns, &
+      theirs%spooled_bytes, theirs%blocked_ns, transfer(theirs%blocked_by, stats%blocked_by))
+    stats%blocked_by(index(stats%blocked_by, c_null_char):) = ''
     call finish(code, stat, errmsg)
   end subroutine
 

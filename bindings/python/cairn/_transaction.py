@@ -77,6 +77,11 @@ class Commit:
             raise self._outcome
         return self._outcome
 
+    def failure(self) -> str | None:
+        """Waits too, but returns the error's message in place of raising. None if the version is saved."""
+        self._hear()
+        return str(self._outcome) if isinstance(self._outcome, Error) else None
+
     def _hear(self) -> None:
         self.ready(None)
         if self._seen.acquire(blocking=False) and isinstance(self._outcome, Error):
@@ -164,7 +169,7 @@ class Transaction:
             return self._commit.wait()
         self._settled = True
         try:
-            self._native.start_commit()
+            self._native.start_commit(False)
             return WriteStats(**self._native.wait(False))
         except BaseException as error:
             if not isinstance(error, Error):
@@ -174,7 +179,7 @@ class Transaction:
     def commit_async(self) -> Commit:
         """Starts the commit and returns at once."""
         if self._commit is None:
-            self._native.start_commit()
+            self._native.start_commit(True)
             self._commit = Commit(self._native, self._family, self._name)
             self._settled = True
         return self._commit

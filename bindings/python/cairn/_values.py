@@ -144,6 +144,12 @@ class WriteStats:
     """Time that this rank was held back for room."""
     finished: float
     """When all of this rank's shards were durable, as time.time() counts; 0 until then."""
+    spooled_bytes: int
+    """What passed through the spool's disk."""
+    blocked: float
+    """After commit_async: for how long begin and the puts had to wait."""
+    blocked_by: str
+    """The main reason, if they did."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -77,7 +77,10 @@ py::object to_python(const WriteStats& stats) {
   return record({{"bytes", stats.bytes},
                  {"stored_bytes", stats.stored_bytes},
                  {"room_wait", stats.room_wait},
-                 {"finished", stats.finished.time_since_epoch()}});
+                 {"finished", stats.finished.time_since_epoch()},
+                 {"spooled_bytes", stats.spooled_bytes},
+                 {"blocked", stats.blocked},
+                 {"blocked_by", stats.blocked_by}});
 }
 
 py::object to_python(const Retention& rule) {

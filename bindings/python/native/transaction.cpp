@@ -162,9 +162,9 @@ class Writing {
     in_turn([](Transaction& tx) { tx.advance(); });
   }
 
-  void start_commit() {
+  void start_commit(bool in_background) {
     std::optional<Commit> commit;
-    in_turn([&](Transaction& tx) { commit = tx.commit_async(); });
+    in_turn([&](Transaction& tx) { commit = tx.start_commit(in_background); });
     committing_ = true;
     if (!commit_) commit_.emplace(std::move(*commit));
   }

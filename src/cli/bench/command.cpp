@@ -22,6 +22,7 @@ std::vector<Parameter> parameters() {
       {"--uneven PERCENT", "How far a rank's share may be from the mean [10]"},
       {"--heavy-rank N", "Rank 0 holds N times as much as another [1]"},
       {"--async", "Use commit_async, and report how long the application is blocked"},
+      {"--spool DIR", "With --async: spool to this folder, or off [as the site has set]"},
       {"--borrow", "Use put_borrowed"},
       {"--effort LEVEL", "How hard to compress: auto, fast or best [auto]"},
       {"--no-compress", "Turn compression off"},
@@ -107,6 +108,9 @@ Plan read_plan(const Arguments& args) {
   plan.period = args.duration("--period").value_or(plan.period);
   read_number(args, "--faults", plan.faults, 0, 1'000'000);
   plan.async = args.has("--async");
+  plan.spool = args.text("--spool").value_or("");
+  if (args.has("--spool") && (plan.spool.empty() || !plan.async))
+    fail(Errc::invalid, "--spool takes a folder, and goes with --async");
   plan.borrow = args.has("--borrow");
   plan.compress = !args.has("--no-compress");
   plan.effort = read_effort(args);

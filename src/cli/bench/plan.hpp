@@ -30,6 +30,7 @@ struct Plan {
   Millis period{0};
   std::uint32_t faults = 0;  ///< How many attempts may lose a writer or be aborted.
   bool async = false;
+  std::string spool;
   bool borrow = false;
   bool compress = true;
   StoreOptions::Effort effort = StoreOptions::Effort::automatic;
@@ -110,6 +111,9 @@ struct Tally {
   std::uint64_t most_memory_bytes = 0;
   std::uint64_t most_clock_error_ns = 0;
   std::uint64_t cpu_ns = 0;
+  std::uint64_t background_cpu_ns = 0;  ///< The part of the library's own threads.
+  std::uint64_t spooled_bytes = 0;
+  std::string blocked_by;  ///< Why some rank's puts had to wait.
   std::uint64_t checked_bytes = 0;
   std::uint64_t wrong_bytes = 0;
   std::string first_wrong;  ///< Where.
@@ -126,6 +130,9 @@ struct Tally {
     most_memory_bytes = std::max(most_memory_bytes, other.most_memory_bytes);
     most_clock_error_ns = std::max(most_clock_error_ns, other.most_clock_error_ns);
     cpu_ns += other.cpu_ns;
+    background_cpu_ns += other.background_cpu_ns;
+    spooled_bytes += other.spooled_bytes;
+    if (blocked_by.empty()) blocked_by = other.blocked_by;
     checked_bytes += other.checked_bytes;
     wrong_bytes += other.wrong_bytes;
     if (first_wrong.empty()) first_wrong = other.first_wrong;

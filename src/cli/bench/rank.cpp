@@ -15,6 +15,18 @@ std::uint64_t memory_bytes(std::string_view name) {
   return std::stoull(status.substr(status.find(name) + name.size())) * KiB;
 }
 
+std::uint64_t cpu_ns(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * std::uint64_t{1'000'000'000} + time.tv_nsec;
+}
+
+/// Of all threads but this one.
+std::uint64_t background_cpu_ns() {
+  const std::uint64_t own = cpu_ns(CLOCK_THREAD_CPUTIME_ID);
+  return cpu_ns(CLOCK_PROCESS_CPUTIME_ID) - own;
+}
+
 class Rank {
  public:
   explicit Rank(const Assignment& assignment)
@@ -33,7 +45,7 @@ class Rank {
     const Stamp now = stamp_now(order.clock_offset);
     if (now < order.start_at) std::this_thread::sleep_for(std::chrono::nanoseconds(order.start_at - now));
 
-    const std::clock_t cpu_before = std::clock();
+    const std::uint64_t cpu_before = cpu_ns(CLOCK_PROCESS_CPUTIME_ID);
     tally.first_start = stamp_now(order.clock_offset);
     try {
       perform(order, tally);
@@ -42,7 +54,7 @@ class Rank {
       tally.abort_reason = error.what();
     }
     tally.last_end = stamp_now(order.clock_offset);
-    tally.cpu_ns = (std::clock() - cpu_before) * (1'000'000'000 / CLOCKS_PER_SEC);
+    tally.cpu_ns = cpu_ns(CLOCK_PROCESS_CPUTIME_ID) - cpu_before;
     return tally;
   }
 
@@ -95,6 +107,7 @@ class Rank {
 
   void write(const Order& order, Tally& tally) {
     me_.attempt = order.attempt;
+    const std::uint64_t background_before = background_cpu_ns();
     Transaction transaction =
         run_.begin(order.version, me_, {plan_.deadline, WhenFull::wait, plan_.wait_limit, {}});
     for (std::uint64_t block = share_.first; block < share_.end; ++block) {
@@ -114,6 +127,9 @@ class Rank {
     } else {
       stats = transaction.commit();
     }
+    tally.background_cpu_ns = std::max(background_cpu_ns(), background_before) - background_before;
+    tally.spooled_bytes = stats.spooled_bytes;
+    tally.blocked_by = stats.blocked_by;
     tally.last_finish = stamp_of(stats.finished, order.clock_offset);
     tally.most_room_wait_ns = stats.room_wait.count();
   }

@@ -90,8 +90,13 @@ Json summarise(const Plan& plan, const Measurements& seen) {
   out["room_wait_s"] = each_version([](const auto& one) { return seconds(one.tally.most_room_wait_ns); });
   out["commit_s"] =
       each_version([](const auto& one) { return between(one.tally.last_finish, one.tally.last_end); });
-  out["blocked_s"] = each_version(
-      [](const auto& one) { return between(one.tally.first_start, one.tally.last_return); }, plan.async);
+  const auto blocked = [](const auto& one) { return between(one.tally.first_start, one.tally.last_return); };
+  out["blocked_s"] = each_version(blocked, plan.async);
+  out["lost_s"] = each_version(
+      [&](const auto& one) { return blocked(one) + seconds(one.tally.background_cpu_ns) / plan.ranks; },
+      plan.async);
+  out["blocked_by"] = writes.blocked_by.empty() ? Json() : Json(writes.blocked_by);
+  out["spooled_bytes"] = writes.spooled_bytes / all.size();
   out["memcpy_s"] = series(seen.copies, span);
   out["persist_lag_s"] =
       each_version([](const auto& one) { return between(one.tally.last_end, *one.persisted); }, plan.archive);
@@ -147,6 +152,9 @@ void print_table(const Json& out) {
   series_row("  waiting for room", "room_wait_s");
   series_row("  commit", "commit_s");
   series_row("  application blocked", "blocked_s");
+  series_row("  lost, with background CPU", "lost_s");
+  if (!out["blocked_by"].is_null())
+    row("  a rank waited because", printable(out["blocked_by"].get<std::string>()));
   series_row("parallel memcpy", "memcpy_s");
   series_row("lag until persisted", "persist_lag_s");
   row("write speed, median", speed_text(out["stall_s"]["median"]));

@@ -23,7 +23,8 @@ Store connect(const Plan& plan, const std::string& config) {
                          .timeout = plan.timeout,
                          .memory_bytes = plan.client_memory_bytes,
                          .compress = plan.compress,
-                         .effort = plan.effort});
+                         .effort = plan.effort,
+                         .spool = plan.spool});
 }
 
 }  // namespace cairn::cli::bench

@@ -57,6 +57,7 @@ Store connect(const Arguments& arguments, bool alone) {
     options.config = arguments.config_file();
   }
   if (alone) options.threads = std::thread::hardware_concurrency();
+  options.spool = "off";  // A command waits for its commit.
   options.timeout = arguments.timeout().value_or(options.timeout);
   return Store::connect(options);
 }

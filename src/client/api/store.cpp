@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "base/text.hpp"
 #include "base/units.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/cluster/recover.hpp"
@@ -9,13 +10,31 @@
 namespace cairn {
 namespace {
 
+/// The program's options come before the variables, and those before the file.
+void choose_spool(const StoreOptions& options, SpoolConfig& spool) {
+  const auto variable = [](const char* name) {
+    const char* value = std::getenv(name);
+    return std::string(value == nullptr ? "" : value);
+  };
+  const std::string folder = options.spool.empty() ? variable("CAIRN_SPOOL") : options.spool;
+  if (!folder.empty()) spool.folder = folder == "off" ? "" : std::filesystem::absolute(folder);
+  if (const std::string size = variable("CAIRN_SPOOL_SIZE"); !size.empty()) {
+    auto bytes = attempt([&] { return parse_size(size); });
+    if (!bytes.ok() || bytes.value() == 0)
+      fail(Errc::invalid, "CAIRN_SPOOL_SIZE is {}; it takes a size above 0, such as 40GiB", quote(size));
+    spool.bytes = bytes.value();
+  }
+}
+
 ClientConfig find_config(const StoreOptions& options) {
   if (!options.archive.empty()) return {.archive = find_archive(options.archive)};
   const char* variable = std::getenv("CAIRN_CONFIG");
   const std::string file = options.config.empty() && variable != nullptr ? variable : options.config;
   if (file.empty())
     fail(Errc::invalid, "no configuration: set CAIRN_CONFIG to the cluster's client.toml, or pass its path");
-  return load_client_config(file);
+  ClientConfig config = load_client_config(file);
+  choose_spool(options, config.spool);
+  return config;
 }
 
 }  // namespace

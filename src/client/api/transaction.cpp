@@ -30,6 +30,11 @@ WriteStats Commit::wait() const {
   return writer_->stats();
 }
 
+std::optional<std::string> Commit::failure() const {
+  Status outcome = usable(writer_).outcome();
+  return outcome.ok() ? std::nullopt : std::optional(std::move(outcome.message));
+}
+
 bool Commit::ready(Millis limit) const { return usable(writer_).ready(limit); }
 
 Transaction& Transaction::operator=(Transaction&& other) noexcept {
@@ -104,8 +109,8 @@ void Transaction::erase(std::string_view key) {
 
 void Transaction::advance() { usable(writer_).advance(); }
 
-Commit Transaction::commit_async() {
-  usable(writer_).commit();
+Commit Transaction::start_commit(bool in_background) {
+  usable(writer_).commit(in_background);
   return Commit(writer_);
 }
 

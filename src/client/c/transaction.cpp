@@ -39,9 +39,9 @@ Layout layout_from(const cairn_layout* layout) {
   return {type_from(layout->type), {layout->shape, layout->shape + layout->dimensions}};
 }
 
-const Commit& start_commit(cairn_transaction* handle) {
+const Commit& start_commit(cairn_transaction* handle, bool in_background) {
   Transaction& transaction = of(handle);
-  if (!handle->commit) handle->commit = transaction.commit_async();
+  if (!handle->commit) handle->commit = transaction.start_commit(in_background);
   return *handle->commit;
 }
 
@@ -130,7 +130,7 @@ cairn_code cairn_advance(cairn_transaction* transaction) {
 }
 
 cairn_code cairn_commit_async(cairn_transaction* transaction) {
-  return guarded([&] { start_commit(transaction); });
+  return guarded([&] { start_commit(transaction, true); });
 }
 
 cairn_code cairn_commit_ready(const cairn_transaction* transaction, int64_t limit_ms, bool* ready) {
@@ -143,7 +143,7 @@ cairn_code cairn_commit_ready(const cairn_transaction* transaction, int64_t limi
 }
 
 cairn_code cairn_commit(cairn_transaction* transaction) {
-  return guarded([&] { start_commit(transaction).wait(); });
+  return guarded([&] { start_commit(transaction, false).wait(); });
 }
 
 cairn_code cairn_abort(cairn_transaction* transaction, const char* reason) {
@@ -155,7 +155,15 @@ cairn_code cairn_stats(const cairn_transaction* transaction, cairn_write_stats* 
   return guarded([&] {
     const WriteStats ours = opened(transaction, "transaction").transaction.stats();
     const std::chrono::nanoseconds finished = ours.finished.time_since_epoch();
-    write_sized({0, ours.bytes, ours.stored_bytes, ours.room_wait.count(), finished.count()}, stats,
-                "cairn_write_stats");
+    cairn_write_stats theirs{0,
+                             ours.bytes,
+                             ours.stored_bytes,
+                             ours.room_wait.count(),
+                             finished.count(),
+                             ours.spooled_bytes,
+                             ours.blocked.count(),
+                             {}};
+    ours.blocked_by.copy(theirs.blocked_by, sizeof theirs.blocked_by - 1);
+    write_sized(theirs, stats, "cairn_write_stats");
   });
 }

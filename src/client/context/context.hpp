@@ -7,6 +7,7 @@
 #include "base/turns.hpp"
 #include "client/cluster/home.hpp"
 #include "client/context/begun_versions.hpp"
+#include "client/context/commit_habit.hpp"
 #include "client/segments/effort_budget.hpp"
 #include "client/segments/memory_pool.hpp"
 #include "client/segments/page_cache.hpp"
@@ -25,6 +26,8 @@ class Context : public std::enable_shared_from_this<Context> {
   commit::Answer ask(const commit::Query& query) { return session.ask(query, patience()); }
   /// Keeps the writer until it has ended, though its handles may go sooner.
   void keep(std::shared_ptr<Writer> writer);
+  /// Those of its writers that have not ended.
+  std::vector<std::shared_ptr<Writer>> open_writers();
   /// Lets the commits end that nobody waits for. The destructor does so, and else the program's exit.
   void finish_commits();
   /// Threads of a lone rank must not be given one ID, so each holds this while it begins a version.
@@ -38,6 +41,9 @@ class Context : public std::enable_shared_from_this<Context> {
   void forget_opened(const std::string& run);
 
   const StoreOptions options;
+  const SpoolConfig spool;
+  /// A put cannot know which commit will follow, so it goes by the last ones.
+  CommitHabit habit;
   const std::string token = random_token(12);
   const BegunVersions begun;
   Session session;

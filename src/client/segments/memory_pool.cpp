@@ -24,4 +24,9 @@ MemoryPool::Piece MemoryPool::take(std::size_t bytes, const Account& account, co
           }};
 }
 
+std::size_t MemoryPool::unused() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->total - std::min(shared_->used, shared_->total);
+}
+
 }  // namespace cairn::client

@@ -21,6 +21,7 @@ class MemoryPool {
   static Account open_account() { return std::make_shared<std::size_t>(0); }
   /// Blocks. Throws Unavailable if a stop is requested.
   Piece take(std::size_t bytes, const Account& account, const std::stop_token& stop);
+  std::size_t unused() const;
 
  private:
   struct Shared {

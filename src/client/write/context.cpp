@@ -31,6 +31,8 @@ std::size_t segment_share(const StoreOptions& options, std::size_t batch_bytes) 
 
 Context::Context(const ClientConfig& config, const StoreOptions& given)
     : options(given),
+      spool(config.spool),
+      habit(!spool.folder.empty() || options.memory_bytes > StoreOptions().memory_bytes),
       begun(config),
       session(config, 1),
       crew(crew_size(options)),
@@ -58,6 +60,13 @@ void Context::keep(std::shared_ptr<Writer> writer) {
     return !kept->unawaited();
   });
   writers_.push_back(std::move(writer));
+}
+
+std::vector<std::shared_ptr<Writer>> Context::open_writers() {
+  const std::lock_guard lock(mutex_);
+  auto open = writers_;
+  std::erase_if(open, [](const auto& writer) { return writer->ready(0ms); });
+  return open;
 }
 
 void Context::finish_commits() {

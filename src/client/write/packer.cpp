@@ -5,12 +5,8 @@
 namespace cairn::client {
 namespace {
 
-// A smaller block compresses too poorly alone.
-constexpr std::size_t own_frame_bytes = 4 * KiB;
 constexpr std::size_t shared_frame_bytes = 64 * KiB;
 constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhead_bytes;
-// In a block that will not shrink, the look for repeats costs as much as the checksum. So it skips frames.
-constexpr std::size_t frames_per_full_look = 8;
 // A quarter of the limit keeps a cell cheap to read, and most of the gain. See journal/modelled-codec.md.
 constexpr std::size_t automatic_wide_bytes = 512 * KiB;
 // The links must have work before the slow codec starts.
@@ -60,11 +56,12 @@ void Packer::add_piece(const Piece& piece) {
   if (!piece.key.empty()) {
     flush_group();
     block_ = keys_.add_block(piece.key, piece.layout, piece.box);
-    if (piece.whole && piece.bytes.size() < own_frame_bytes) return share_frame(piece);
+    if (piece.whole && !piece.codec && piece.bytes.size() < own_frame_bytes) return share_frame(piece);
     layout_ = piece.layout;
     plan_ = format::plan_frames(layout_);
     block_bytes_ = block_frames_ = 0;
   }
+  if (piece.codec) return add_packed(piece);
   for (std::size_t at = 0, taken = 0; at < piece.bytes.size(); at += taken, block_bytes_ += taken) {
     if (const std::size_t wide = group_ ? 0 : wide_bytes(); wide > 0) {
       if (const auto cube =
@@ -143,6 +140,15 @@ void Packer::add_wide(std::span<const format::WideFrame> frames) {
     for (std::uint32_t part = 0; part < frame.parts; ++part)
       group_->parts.push_back({frame.offset_of(part), number, part * length, length});
   }
+}
+
+void Packer::add_packed(const Piece& piece) {
+  flush_waiting();
+  const format::FrameBody body{piece.codec.value(), piece.raw_bytes, piece.bytes};
+  keys_.extend(block_, admit(body), 0, piece.raw_bytes);
+  block_bytes_ += piece.raw_bytes;
+  if (piece.bytes.size() < least_uncopied_bytes) return segment_->add_copy(body);
+  segment_->add_body(piece.bytes, body.codec, body.raw_bytes);
 }
 
 void Packer::share_frame(const Piece& piece) {

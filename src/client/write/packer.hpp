@@ -11,6 +11,10 @@ namespace cairn::client {
 /// A segment refers to a frame of this size that will not shrink, and copies a smaller one. So a piece this
 /// large must not share its buffer with others, which the segment would keep alive.
 constexpr std::size_t least_uncopied_bytes = 32 * KiB;
+/// A smaller block compresses too poorly alone.
+constexpr std::size_t own_frame_bytes = 4 * KiB;
+/// In a block that will not shrink, the look for repeats costs as much as the checksum. So it skips frames.
+constexpr std::size_t frames_per_full_look = 8;
 
 /// A block, or a part of one. Every part but the last is a whole number of its layout's frames.
 struct Piece {
@@ -19,6 +23,9 @@ struct Piece {
   Buffer bytes;
   bool whole = false;
   bool box = false;  ///< The key is then that of an index entry.
+  /// Set if the bytes are already the body of one frame. No such piece follows another kind in its block.
+  std::optional<format::Codec> codec;
+  std::uint32_t raw_bytes = 0;  ///< Of that frame.
 };
 
 class Packer {
@@ -79,6 +86,7 @@ class Packer {
   std::size_t add_to_group(const Buffer& bytes);
   void flush_group();
   void add_wide(std::span<const format::WideFrame> frames);
+  void add_packed(const Piece& piece);
   void share_frame(const Piece& piece);
   void flush_shared();
   void add_frame(Waiting frame);

@@ -2,6 +2,7 @@
 
 #include <fmt/ranges.h>
 
+#include <cfenv>
 #include <cstring>
 
 #include "base/text.hpp"
@@ -42,10 +43,41 @@ void copy_far(ByteView from, std::byte* to) {
   std::atomic_thread_fence(std::memory_order_seq_cst);  // Such stores are otherwise unordered.
 }
 
+void copy_out(ByteView from, ByteSpan into) {
+  if (into.size() >= least_uncopied_bytes) {
+    copy_far(from, into.data());
+  } else {
+    std::ranges::copy(from, into.data());
+  }
+}
+
+/// The codec runs on the application's thread, whose traps, rounding and flags are its own.
+class DefaultFloatingPoint {
+ public:
+  DefaultFloatingPoint() {
+    std::fegetenv(&callers_);
+    std::fesetenv(FE_DFL_ENV);
+  }
+  ~DefaultFloatingPoint() { std::fesetenv(&callers_); }
+  DefaultFloatingPoint(const DefaultFloatingPoint&) = delete;
+  DefaultFloatingPoint& operator=(const DefaultFloatingPoint&) = delete;
+
+ private:
+  std::fenv_t callers_{};
+};
+
 }  // namespace
 
-PutQueue::PutQueue(Context& context, std::stop_token stop)
-    : memory_(context.intake_memory), batch_bytes_(context.batch_bytes), stop_(std::move(stop)) {}
+PutQueue::PutQueue(Context& context, bool spools, std::stop_token stop)
+    : context_(context),
+      // The best codec needs a box's variables together, as only the packer has them.
+      packs_(spools && context.options.effort != StoreOptions::Effort::best),
+      memory_(context.intake_memory),
+      batch_bytes_(context.batch_bytes),
+      stop_(std::move(stop)),
+      encoders_(packs_ ? context.crew.size() : 0),
+      scratch_(Buffer::allocate(packs_ ? context.crew.helping() * limits::frame_bytes : 0)),
+      spool_(memory_, batch_bytes_, spools ? context.spool : SpoolConfig{}) {}
 
 void PutQueue::check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size) {
   commit::check_key(key);
@@ -78,14 +110,48 @@ void PutQueue::add_copy(Piece piece, std::size_t total, const Fill& fill) {
   } while (done < total);
 }
 
-void PutQueue::copy_dense(Piece piece, ByteView bytes) {
-  add_copy(std::move(piece), bytes.size(), [&](std::size_t offset, ByteSpan into) {
-    if (into.size() >= least_uncopied_bytes) {
-      copy_far(bytes.subspan(offset, into.size()), into.data());
-    } else {
-      std::copy_n(bytes.data() + offset, into.size(), into.data());
+void PutQueue::pack(Piece& piece, ByteView raw, bool whole) {
+  if (!piece.key.empty()) {
+    plan_ = format::plan_frames(piece.layout);
+    block_frames_ = 0;
+  }
+  const std::size_t frame = plan_.frame_bytes;
+  const bool automatic = context_.options.effort == StoreOptions::Effort::automatic;
+  std::vector<format::FrameBody> bodies;
+  while (!raw.empty()) {
+    bodies.resize(std::min<std::size_t>(divide_up(raw.size(), frame), context_.crew.helping()));
+    const auto effort = !context_.options.compress  ? format::Effort::none
+                        : links_limit_ && automatic ? context_.effort_budget.effort()
+                                                    : format::Effort::fast;
+    const Instant began = Clock::now();
+    context_.crew.for_each(bodies.size(), [&](std::size_t i, unsigned member) {
+      const DefaultFloatingPoint plain;
+      format::FrameHint hint = plan_.hint;
+      hint.follows_noise = (block_frames_ + i) % frames_per_full_look != 0 && !last_shrank_;
+      const ByteView part = raw.subspan(i * frame, std::min(frame, raw.size() - i * frame));
+      bodies[i] = encoders_[member].compress(part, hint, effort, scratch_.span().subspan(i * frame, frame));
+    });
+    if (links_limit_) context_.effort_budget.compressed(Clock::now() - began);
+    for (const format::FrameBody& body : bodies) {
+      piece.bytes = room(body.bytes.size());
+      copy_out(body.bytes, piece.bytes.span());
+      piece.codec = body.codec;
+      piece.raw_bytes = body.raw_bytes;
+      raw = raw.subspan(body.raw_bytes);
+      piece.whole = std::exchange(whole, false) && raw.empty();
+      last_shrank_ = body.codec != format::Codec::raw;
+      ++block_frames_;
+      add(std::exchange(piece, {}));
     }
-  });
+  }
+}
+
+void PutQueue::copy_dense(Piece piece, ByteView bytes) {
+  // Small blocks are compressed together, later.
+  const bool starts = !piece.key.empty();
+  if (packs_ && (!starts || bytes.size() >= own_frame_bytes)) return pack(piece, bytes, starts);
+  add_copy(std::move(piece), bytes.size(),
+           [&](std::size_t offset, ByteSpan into) { copy_out(bytes.subspan(offset, into.size()), into); });
 }
 
 void PutQueue::copy(std::string_view key, ByteView bytes, const Layout& layout) {
@@ -95,12 +161,20 @@ void PutQueue::copy(std::string_view key, ByteView bytes, const Layout& layout) 
 void PutQueue::copy_box(std::string index_key, const CellMap& cells, Layout layout) {
   Piece piece{.key = std::move(index_key), .layout = std::move(layout), .box = true};
   if (cells.dense()) return copy_dense(std::move(piece), {cells.memory(), cells.end()});
-  add_copy(std::move(piece), cells.end(), std::bind_front(&CellMap::gather, &cells));
+  if (!packs_ || cells.end() < own_frame_bytes)
+    return add_copy(std::move(piece), cells.end(), std::bind_front(&CellMap::gather, &cells));
+  if (streamed_.empty()) streamed_ = Buffer::allocate(limits::frame_bytes);
+  const std::size_t frame = format::plan_frames(piece.layout).frame_bytes;
+  for (std::size_t done = 0; done < cells.end(); done += frame) {
+    const ByteSpan part = streamed_.span().first(std::min<std::size_t>(frame, cells.end() - done));
+    cells.gather(done, part);
+    pack(piece, part, part.size() == cells.end());
+  }
 }
 
 void PutQueue::borrow(std::string_view key, ByteView bytes, const Layout& layout) {
   check_stop(stop_);
-  add({std::string(key), layout, Buffer::borrow(bytes), true});
+  add({std::string(key), layout, Buffer::borrow(bytes), true}, true);
 }
 
 std::uint64_t PutQueue::stream(std::string_view key, const Source& source, const Layout& layout) {
@@ -120,6 +194,10 @@ std::uint64_t PutQueue::stream(std::string_view key, const Source& source, const
     if (size < frame) {
       copy_dense(std::move(piece), streamed_.span().first(size));
       return total;
+    }
+    if (packs_) {
+      pack(piece, streamed_.span().first(size), false);
+      continue;
     }
     charge(streamed_.size());
     piece.bytes = std::exchange(streamed_, {}).slice(0, size);
@@ -143,12 +221,18 @@ Buffer PutQueue::room(std::size_t bytes) {
 void PutQueue::charge(std::size_t bytes) {
   if (!open_.memory || charged_ + bytes > batch_bytes_) {
     hand_over();
+    const bool waits = memory_.unused() < batch_bytes_;
+    const Instant began = Clock::now();
     open_.memory = memory_.take(batch_bytes_, account_, stop_);
+    const std::string obstacle = waits ? spool_.obstacle() : "";
+    links_limit_ = !obstacle.empty();
+    if (waits) waits_[obstacle] += Clock::now() - began;
   }
   charged_ += bytes;
 }
 
-void PutQueue::add(Piece piece) {
+void PutQueue::add(Piece piece, bool borrowed) {
+  if (!borrowed && !piece.bytes.empty()) open_.copies.push_back(open_.pieces.size());
   open_bytes_ += piece.bytes.size();
   open_.pieces.push_back(std::move(piece));
   if (open_bytes_ >= batch_bytes_ || open_.pieces.size() >= batch_pieces) hand_over();
@@ -158,33 +242,23 @@ void PutQueue::hand_over() {
   Batch full = std::exchange(open_, {});
   spare_ = {};
   charged_ = open_bytes_ = 0;
-  const std::lock_guard lock(mutex_);
-  if (full.pieces.empty() || closed_) return;
-  queue_.push_back(std::move(full));
-  filled_.notify_one();
+  if (!full.pieces.empty()) spool_.add(std::move(full));
 }
 
 void PutQueue::close() {
   hand_over();
-  const std::lock_guard lock(mutex_);
-  closed_ = true;
-  filled_.notify_one();
+  spool_.close();
 }
 
-std::optional<PutQueue::Batch> PutQueue::take() {
-  std::unique_lock lock(mutex_);
-  filled_.wait(lock, stop_, [this] { return closed_ || !queue_.empty(); });
-  check_stop(stop_);
-  if (queue_.empty()) return std::nullopt;
-  Batch batch = std::move(queue_.front());
-  queue_.pop_front();
-  return batch;
-}
-
-void PutQueue::discard() {
-  const std::lock_guard lock(mutex_);
-  closed_ = true;
-  queue_.clear();
+Piece unpacked(Piece piece) {
+  const format::Codec codec = std::exchange(piece.codec, {}).value_or(format::Codec::raw);
+  if (codec == format::Codec::raw) return piece;
+  const Buffer frame = Buffer::allocate(format::frame_header_bytes + piece.bytes.size());
+  const format::FrameHeader header = format::frame_header({codec, piece.raw_bytes, piece.bytes}, 0, 0);
+  std::ranges::copy(piece.bytes.span(), std::ranges::copy(header, frame.data()).out);
+  piece.bytes = Buffer::allocate(piece.raw_bytes);
+  format::decode_frame(frame, piece.bytes.span());
+  return piece;
 }
 
 }  // namespace cairn::client

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "client/cells/cell_map.hpp"
-#include "client/write/packer.hpp"
+#include "client/write/spool.hpp"
 
 namespace cairn::client {
 
@@ -10,13 +10,12 @@ namespace cairn::client {
 /// anything, and Unavailable once a stop is requested.
 class PutQueue {
  public:
-  struct Batch {
-    MemoryPool::Piece memory;
-    std::vector<Piece> pieces;
-  };
+  using Batch = Spool::Batch;
   using Source = std::function<std::size_t(void* into, std::size_t capacity)>;
 
-  PutQueue(Context& context, std::stop_token stop);
+  /// If it `spools`, a put compresses from the caller's memory, and what waits may go to the host's disk.
+  /// Otherwise a put only copies, which is sooner done, and leaves the choice of a codec to the packer.
+  PutQueue(Context& context, bool spools, std::stop_token stop);
 
   /// Throws Invalid unless a block of that size, if it is known, may have that key and layout.
   static void check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size);
@@ -31,22 +30,30 @@ class PutQueue {
   void close();
 
   /// Empty when it is closed and nothing is left.
-  std::optional<Batch> take();
+  std::optional<Batch> take() { return spool_.take(stop_); }
   /// Frees what is queued.
-  void discard();
+  void discard() { spool_.discard(); }
+  std::uint64_t spilled_bytes() const { return spool_.spilled_bytes(); }
+
+  /// For how long puts have waited for memory, by the reason that nothing made more. For the putting thread.
+  const std::map<std::string, Clock::duration>& waits() const { return waits_; }
 
  private:
   /// Adds a block that starts with `piece`. `fill(offset, into)` copies a part of its `total` bytes.
   template <class Fill>
   void add_copy(Piece piece, std::size_t total, const Fill& fill);
   void copy_dense(Piece piece, ByteView bytes);
+  /// Adds the block's next frames, compressed.
+  void pack(Piece& piece, ByteView raw, bool whole);
   /// Memory for a piece of up to a frame.
   Buffer room(std::size_t bytes);
   /// Counts that much memory as the open batch's, or as a new one's.
   void charge(std::size_t bytes);
-  void add(Piece piece);
+  void add(Piece piece, bool borrowed = false);
   void hand_over();
 
+  Context& context_;
+  const bool packs_;
   MemoryPool& memory_;
   const std::size_t batch_bytes_;
   const MemoryPool::Account account_ = MemoryPool::open_account();
@@ -58,10 +65,18 @@ class PutQueue {
   std::size_t charged_ = 0;
   std::size_t open_bytes_ = 0;  ///< Borrowed ones too.
 
-  std::mutex mutex_;
-  std::condition_variable_any filled_;
-  std::deque<Batch> queue_;
-  bool closed_ = false;
+  std::vector<format::FrameEncoder> encoders_;  ///< One for each member of the crew.
+  const Buffer scratch_;
+  format::FramePlan plan_;
+  std::size_t block_frames_ = 0;
+  bool last_shrank_ = false;
+  bool links_limit_ = false;  ///< The last batch had to wait for them, so the caller's core is idle anyway.
+
+  std::map<std::string, Clock::duration> waits_;
+  Spool spool_;
 };
+
+/// A compressed piece as it was put.
+Piece unpacked(Piece piece);
 
 }  // namespace cairn::client

@@ -4,6 +4,7 @@
 
 #include "base/interrupt.hpp"
 #include "base/text.hpp"
+#include "base/units.hpp"
 #include "client/cells/expectation.hpp"
 #include "client/context/at_exit.hpp"
 #include "client/segments/open_index.hpp"
@@ -18,6 +19,8 @@ constexpr std::size_t key_message_bytes = 128 * KiB;
 constexpr Millis key_resend = 1s;
 // A rank that never handed in its receipt knows the outcome, so it waits only briefly to hear it.
 constexpr Millis abort_wait = 2s;
+// A shorter wait is only in the statistics.
+constexpr Millis notable_wait = 5s;
 
 bool decided(const Standing& standing) { return standing.decided(); }
 
@@ -42,7 +45,26 @@ void send_keys(Links& links, Home::Seat& seat, const SortedKeys& keys, const std
 
 }  // namespace
 
+// A rank has one version on the disk at most. But a version that the program has not yet committed may hold
+// up others, so nothing is awaited while there is one, and the new version then goes without the spool.
+Writer::Turn Writer::turn_of(Context& context, const std::string& run, const Participant& me) {
+  Turn turn{.spools = context.habit.in_background()};
+  if (context.spool.folder.empty()) return turn;
+  bool may_wait = true;
+  for (auto& other : context.open_writers()) {
+    may_wait &= other->committing();
+    const bool same_rank = other->me_.rank == me.rank && other->run_ == run && other->me_.job == me.job;
+    const bool on_disk = other->committing() ? other->intake_.spilled_bytes() > 0 : other->spools_;
+    if (same_rank && on_disk && !other->sent(0ms)) turn.awaited.push_back(std::move(other));
+  }
+  return may_wait || turn.awaited.empty() ? turn : Turn{};
+}
+
 Writer::Writer(Context& context, commit::Report report, VersionId version, const Participant& me,
+               const WriteOptions& options)
+    : Writer(turn_of(context, report.run, me), context, report, version, me, options) {}
+
+Writer::Writer(Turn turn, Context& context, commit::Report& report, VersionId version, const Participant& me,
                const WriteOptions& options)
     : context_(context),
       version_(version),
@@ -50,7 +72,9 @@ Writer::Writer(Context& context, commit::Report report, VersionId version, const
       options_(options),
       run_(report.run),
       name_(fmt::format("version {} of run {}", version, quote(report.run))),
-      intake_(context, stop_.get_token()) {
+      spools_(turn.spools),
+      intake_(context, spools_, stop_.get_token()),
+      in_background_(spools_) {
   report.writing = {version, me.attempt, me.rank, me.ranks, options};
   if (options.base) {
     base_.emplace(context, run_, *options.base, context.patience());
@@ -64,6 +88,12 @@ Writer::Writer(Context& context, commit::Report report, VersionId version, const
     fail(Errc::refused, "the nodes run an older release than this client; upgrade them");
   txn_ = admitted.txn;
   nonce_ = admitted.nonce;
+  // It waits only once it is admitted, or the ranks that are ahead would count it as absent.
+  for (const auto& earlier : std::exchange(turn.awaited, {})) {
+    const Instant began = Clock::now();
+    while (!earlier->sent(100ms) && !stop_.stop_requested()) ++gauge_->progress;
+    turn_wait_ += Clock::now() - began;
+  }
   thread_ = start_thread([this](const std::stop_token&) { this->run(); });
 }
 
@@ -162,9 +192,46 @@ void Writer::advance() {
   ++gauge_->progress;
 }
 
-void Writer::commit() {
+void Writer::commit(bool in_background) {
   check_no_stream();
-  if (!committing_.exchange(true)) intake_.close();
+  if (committing_) return;
+  in_background_ = in_background;
+  committing_ = true;
+  context_.habit.note(in_background);
+  if (in_background) report_waits();
+  intake_.close();
+}
+
+void Writer::report_waits() {
+  Clock::duration all = turn_wait_;
+  Clock::duration longest = turn_wait_;
+  std::string reason = "the rank's last version was still being sent";
+  for (const auto& [obstacle, time] : intake_.waits()) {
+    all += time;
+    if (time <= longest) continue;
+    longest = time;
+    reason = fmt::format("its {} of memory were full, and {}", format_size(context_.options.memory_bytes),
+                         !spools_ && !context_.spool.folder.empty()
+                             ? "a version does not spool after blocking commits or beside an open one"
+                         : obstacle.empty() ? "the spool's disk was slower than the puts"
+                                            : obstacle);
+  }
+  if (all == 0ms) return;
+  if (all >= notable_wait && context_.habit.may_warn()) {
+    std::fprintf(stderr, "cairn: %s blocked rank %u for %s before its commit went to the background: %s\n",
+                 name_.c_str(), me_.rank, format_roughly(std::chrono::round<Millis>(all)).c_str(),
+                 reason.c_str());
+  }
+  const std::lock_guard lock(mutex_);
+  stats_.blocked = all;
+  stats_.blocked_by = std::move(reason);
+}
+
+bool Writer::sent(Millis limit) const {
+  if (limit > 0ms) check_interrupt();
+  std::unique_lock lock(mutex_);
+  if (limit > 0ms) ended_.wait_for(lock, limit, [this] { return sent_ || outcome_; });
+  return sent_ || outcome_;
 }
 
 Status Writer::abort(std::string_view reason) {
@@ -260,8 +327,16 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
   // for.
   context_.session.links.channel(seat_->standing().home, Lane::bulk_write)->open();
   Packer packer(context_, segments, std::move(reading));
-  while (const auto batch = intake_.take()) {
-    packer.add(batch->pieces);
+  bool repacks = false;
+  while (auto batch = intake_.take()) {
+    // The puts guessed wrong: the caller waits, and the links leave time for a better codec.
+    repacks |= spools_ && !in_background_ && context_.options.effort == StoreOptions::Effort::automatic &&
+               context_.effort_budget.effort() == format::Effort::best;
+    if (repacks) {
+      for (Piece& piece : batch->pieces) packer.add(std::array{unpacked(std::move(piece))});
+    } else {
+      packer.add(batch->pieces, in_background_);
+    }
     ++gauge_->progress;
   }
   KeyList& list = packer.finish();
@@ -283,6 +358,9 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
     stats_.room_wait += segments.room_wait();
     stats_.stored_bytes = receipt.totals.stored_bytes;
     stats_.finished = std::chrono::system_clock::now();
+    stats_.spooled_bytes = intake_.spilled_bytes();
+    sent_ = true;
+    ended_.notify_all();
   }
   hand_in(keys, receipt);
 }

@@ -27,7 +27,8 @@ class Writer {
   /// Leaves an entry of the base out of the index, if there is a base.
   void erase_entry(std::string index_key);
   void advance();
-  void commit();
+  /// Only the first call counts.
+  void commit(bool in_background);
   bool committing() const { return committing_; }
   /// Asks for an abort, and returns the outcome, which is a success if the commit won.
   Status abort(std::string_view reason);
@@ -45,6 +46,19 @@ class Writer {
   const OwningProcess owner;
 
  private:
+  /// The same rank's other versions that are not yet sent.
+  using Earlier = std::vector<std::shared_ptr<Writer>>;
+  struct Turn {
+    Earlier awaited;
+    bool spools = false;
+  };
+
+  static Turn turn_of(Context& context, const std::string& run, const Participant& me);
+  Writer(Turn turn, Context& context, commit::Report& report, VersionId version, const Participant& me,
+         const WriteOptions& options);
+  bool sent(Millis limit) const;
+  void report_waits();
+
   void check_open() const;
   /// A block's pieces must reach the intake with nothing between them.
   void check_no_stream() const;
@@ -73,10 +87,13 @@ class Writer {
   std::shared_ptr<Gauge> gauge_;
   TxnId txn_ = TxnId::none;
   std::uint32_t nonce_ = 0;
+  const bool spools_;
+  Clock::duration turn_wait_{0};
   PutQueue intake_;
   std::optional<BaseIndex> base_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::atomic<bool> committing_ = false;
+  std::atomic<bool> in_background_;  ///< A guess, until commit is called.
   std::atomic<bool> borrows_ = false;
   mutable std::atomic<bool> awaited_ = false;
   bool streaming_ = false;
@@ -85,6 +102,7 @@ class Writer {
 
   mutable std::mutex mutex_;
   mutable std::condition_variable ended_;
+  bool sent_ = false;
   std::optional<Status> abort_;
   std::optional<Status> outcome_;
   WriteStats stats_;

@@ -70,7 +70,8 @@ _Static_assert(CAIRN_HISTORY_CHECK == 0 && CAIRN_HISTORY_TRUST == 1 && CAIRN_HIS
 #undef T
 #define T cairn_write_stats
 _Static_assert(AT(struct_size, 0, 8) && AT(bytes, 8, 8) && AT(stored_bytes, 16, 8) &&
-                   AT(room_wait_ns, 24, 8) && AT(finished_ns, 32, 8),
+                   AT(room_wait_ns, 24, 8) && AT(finished_ns, 32, 8) && AT(spooled_bytes, 40, 8) &&
+                   AT(blocked_ns, 48, 8) && AT(blocked_by, 56, 256),
                "");
 #undef T
 #define T cairn_read_request

@@ -1,0 +1,188 @@
+"""A put goes on while the nodes take nothing. The spool's disk may cost time or a version, never other bytes."""
+
+import contextlib
+import os
+import stat
+from collections.abc import Callable, Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+from faults.client import Client, Job
+from faults.cluster import Cluster, wait_for
+from support import KiB, MiB, Start, commit, digests, fail, succeed, wait_state
+
+NODES = range(4)
+# Together they are three times the memory of a client that spools.
+SIZES = {"noise": 12 * MiB + 5, "field": 48 * MiB, "empty": 0,
+         **{f"{size}-{kind}": size for size in (8, 4088, 4096, 32 * KiB, 256 * KiB) for kind in ("noise", "field")}}
+Spooler = Callable[..., Job]
+
+
+@pytest.fixture
+def cluster(start: Start) -> Cluster:
+    return start("--nodes", len(NODES), "--capacity", "768MiB")
+
+
+@pytest.fixture
+def folder(tmp_path: Path) -> Path:
+    (tmp_path / "spool").mkdir()
+    return tmp_path / "spool"
+
+
+@pytest.fixture
+def spooler(cluster: Cluster, folder: Path) -> Iterator[Spooler]:
+    jobs: list[Job] = []
+
+    def start_job(ranks: int = 1, token: str = "job", **env: str) -> Job:
+        env = {"CAIRN_SPOOL": str(folder), **env}
+        jobs.append(Job("r", token, [Client(cluster.dir / "client.toml", timeout_s=120, env=env) for _ in range(ranks)]))
+        return jobs[-1]
+
+    yield start_job
+    for job in jobs:
+        job.kill()
+        job.close()
+
+
+def files(job: Job, folder: Path) -> list[Path]:
+    found = []
+    for link in (link for rank in job.ranks for link in Path(f"/proc/{rank.process.pid}/fd").iterdir()):
+        with contextlib.suppress(FileNotFoundError):
+            if link.readlink().parent == folder:
+                found.append(link)
+    return found
+
+
+def is_waiting(rank: Client) -> bool:
+    return "futex" in Path(f"/proc/{rank.process.pid}/wchan").read_text()
+
+
+def put(job: Job, version: int) -> dict[str, Any]:
+    return dict(succeed(job.step("put", version=version, sizes=SIZES, box=True))[0])
+
+
+def test_a_version_waits_on_the_disk_in_a_file_that_has_no_name(cluster: Cluster, spooler: Spooler, folder: Path) -> None:
+    job = spooler()
+    succeed(job.step("begin", version=1))
+    with cluster.paused(*NODES):
+        sent = put(job, 1)
+        succeed(job.step("finish", version=1))
+        (file,) = files(job, folder)
+        assert (stat.S_IMODE(file.stat().st_mode), file.stat().st_nlink, os.listdir(folder)) == (0o600, 0, [])
+    assert 12 * MiB < succeed(job.step("wait", version=1))[0]["spooled_bytes"] < 48 * MiB
+    assert digests(cluster, "r", 1) == sent
+    wait_for("the file's end", lambda: not files(job, folder))
+
+
+@pytest.mark.parametrize("damage, error", [("overwrite", "corrupt"), ("truncate", "io")])
+def test_a_disk_that_gives_back_other_bytes_costs_only_that_version(
+        cluster: Cluster, spooler: Spooler, folder: Path, damage: str, error: str) -> None:
+    job = spooler()
+    succeed(job.step("begin", version=1))
+    with cluster.paused(*NODES):
+        put(job, 1)
+        succeed(job.step("finish", version=1))
+        with files(job, folder)[0].open("r+b", buffering=0) as file:
+            if damage == "truncate":
+                file.truncate(0)
+            for slot in range(12 if damage == "overwrite" else 0):
+                os.pwrite(file.fileno(), b"damage", slot * MiB + 100)
+    assert f'the spool in "{folder}" failed' in fail(job.step("wait", version=1), error, "aborted")[0]
+    wait_state(cluster, "r", 1, "aborted")
+    succeed(job.step("begin", version=2))
+    sent = put(job, 2)
+    succeed(commit(job, 2))
+    assert digests(cluster, "r", 2) == sent
+
+
+@pytest.mark.parametrize("env, reason", [({"CAIRN_SPOOL": "/no/such/folder"}, "No such file or directory"),
+                                         ({"CAIRN_SPOOL": "off"}, "no spool folder is set"),
+                                         ({"CAIRN_SPOOL_SIZE": "1KiB"}, "is full at 1")])
+def test_a_commit_that_blocked_says_why(cluster: Cluster, spooler: Spooler, env: dict[str, str], reason: str) -> None:
+    job = spooler(**env)
+    succeed(job.step("begin", version=1))
+    with cluster.paused(*NODES):
+        putting = job.send(0, "put", version=1, sizes=SIZES)
+        wait_for("the put to wait", lambda: is_waiting(job.ranks[0]))
+    sent = succeed([job.ranks[0].receive(putting)])[0]
+    stats = succeed(commit(job, 1))[0]
+    assert stats["blocked_s"] > 0 and reason in stats["blocked_by"] and stats["spooled_bytes"] == 0
+    assert digests(cluster, "r", 1) == sent
+
+
+def test_a_host_that_dies_with_a_full_spool_leaves_no_version_and_frees_its_room(
+        cluster: Cluster, spooler: Spooler, folder: Path) -> None:
+    for version, token in enumerate(("dies", "lives"), 1):
+        job = spooler(2, token, CAIRN_SPOOL_SIZE="10MiB")
+        succeed(job.step("begin", version=version, take_over=True))
+        with cluster.paused(*NODES):
+            puts = [job.send(rank, "put", version=version, sizes={f"{rank}": 20 * MiB}) for rank in range(2)]
+            wait_for("a full spool", lambda: all(map(is_waiting, job.ranks)) and sum(
+                file.stat().st_size for file in files(job, folder)) == 10 * MiB)
+            assert not any(put.done() for put in puts)
+            if token == "dies":
+                job.kill()
+    sent = succeed([rank.receive(put) for rank, put in zip(job.ranks, puts)])
+    succeed(commit(job, 2))
+    assert digests(cluster, "r", 2) == sent[0] | sent[1]
+    wait_state(cluster, "r", 1, "aborted")
+
+
+def test_a_rank_has_one_version_on_the_disk(cluster: Cluster, spooler: Spooler, folder: Path) -> None:
+    job = spooler()
+    succeed(job.step("begin", version=1))
+    with cluster.paused(*NODES):
+        put(job, 1)
+        succeed(job.step("finish", version=1))
+        beginning = job.send(0, "begin", version=2)
+        wait_for("the begin to wait", lambda: is_waiting(job.ranks[0]))
+    succeed([job.ranks[0].receive(beginning)])
+    with cluster.paused(*NODES):
+        wait_for("the first file's end", lambda: not files(job, folder))
+    assert "last version was still being sent" in succeed(commit(job, 2))[0]["blocked_by"]
+    succeed(job.step("wait", version=1))
+
+
+def test_versions_that_are_open_together_do_not_wait_for_each_other(cluster: Cluster, spooler: Spooler) -> None:
+    job = spooler()
+    for version in (1, 2):
+        succeed(job.step("begin", version=version))
+    sent = {2: put(job, 2)}
+    succeed(job.step("finish", version=2) + job.step("begin", version=3))
+    sent |= {version: put(job, version) for version in (3, 1)}
+    succeed(job.step("finish", version=3) + job.step("finish", version=1))
+    assert [succeed(job.step("wait", version=version))[0]["spooled_bytes"] for version in (3, 2)] == [0, 0]
+    assert {version: digests(cluster, "r", version) for version in sent} == sent
+
+
+def test_a_program_that_waits_for_its_commits_stops_spooling(cluster: Cluster, spooler: Spooler, folder: Path) -> None:
+    job = spooler()
+    succeed(job.step("begin", version=1))
+    with cluster.paused(*NODES):
+        sent = put(job, 1)
+        committing = job.send(0, "commit", version=1)
+        wait_for("the commit to wait", lambda: is_waiting(job.ranks[0]))
+    succeed([job.ranks[0].receive(committing)] + job.step("begin", version=2))
+    assert digests(cluster, "r", 1) == sent
+    put(job, 2)
+    stats = succeed(commit(job, 2))[0]
+    assert stats["spooled_bytes"] == 0 and "after blocking commits" in stats["blocked_by"]
+
+
+def test_the_clients_file_sets_the_spool_and_the_benchmark_shows_what_is_lost(cluster: Cluster, folder: Path) -> None:
+    with (cluster.dir / "client.toml").open("a") as file:
+        file.write(f'spool = "{folder}"\nspool_size = "1KiB"\n')
+    bench = ("bench", "--ranks", 1, "--bytes", "64MiB", "--versions", 1, "--async", "--client-memory", "8MiB",
+             "--no-readers", "--no-restart", "--no-archive")
+    figures = cluster.json(*bench)
+    assert f'"{folder}" is full' in figures["blocked_by"]
+    assert figures["lost_s"]["median"] > figures["blocked_s"]["median"] > 0
+    assert cluster.json(*bench, "--spool", "off")["blocked_by"].endswith("no spool folder is set")
+    cluster.env["CAIRN_SPOOL_SIZE"] = "plenty"
+    assert "CAIRN_SPOOL_SIZE" in cluster.run("ls", code=2).err
+
+
+def test_the_example_saves_and_restarts(cluster: Cluster) -> None:
+    assert "saved step 30" in cluster.run(program="background").text
+    assert "saved step 60" in cluster.run(program="background").text
