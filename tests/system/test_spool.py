@@ -1,6 +1,5 @@
-"""A put goes on while the nodes take nothing. The spool's disk may cost time or a version, never other bytes."""
+"""A put goes on while the nodes take nothing. The disk may cost time or a version, never other bytes."""
 
-import contextlib
 import os
 import stat
 from collections.abc import Callable, Iterator
@@ -10,12 +9,14 @@ from typing import Any
 import pytest
 from faults.client import Client, Job
 from faults.cluster import Cluster, wait_for
+from faults.spools import spool_bytes, spool_files
 from support import KiB, MiB, Start, commit, digests, fail, succeed, wait_state
 
 NODES = range(4)
-# Together they are three times the memory of a client that spools.
+EDGES = (8, 4088, 4096, 32 * KiB, 256 * KiB)
+# Even compressed, they are three times the memory of a client that spools.
 SIZES = {"noise": 12 * MiB + 5, "field": 48 * MiB, "empty": 0,
-         **{f"{size}-{kind}": size for size in (8, 4088, 4096, 32 * KiB, 256 * KiB) for kind in ("noise", "field")}}
+         **{f"{size}-{kind}": size for size in EDGES for kind in ("noise", "field")}}
 Spooler = Callable[..., Job]
 
 
@@ -36,22 +37,14 @@ def spooler(cluster: Cluster, folder: Path) -> Iterator[Spooler]:
 
     def start_job(ranks: int = 1, token: str = "job", **env: str) -> Job:
         env = {"CAIRN_SPOOL": str(folder), **env}
-        jobs.append(Job("r", token, [Client(cluster.dir / "client.toml", timeout_s=120, env=env) for _ in range(ranks)]))
+        clients = [Client(cluster.dir / "client.toml", timeout_s=120, env=env) for _ in range(ranks)]
+        jobs.append(Job("r", token, clients))
         return jobs[-1]
 
     yield start_job
     for job in jobs:
         job.kill()
         job.close()
-
-
-def files(job: Job, folder: Path) -> list[Path]:
-    found = []
-    for link in (link for rank in job.ranks for link in Path(f"/proc/{rank.process.pid}/fd").iterdir()):
-        with contextlib.suppress(FileNotFoundError):
-            if link.readlink().parent == folder:
-                found.append(link)
-    return found
 
 
 def is_waiting(rank: Client) -> bool:
@@ -62,17 +55,18 @@ def put(job: Job, version: int) -> dict[str, Any]:
     return dict(succeed(job.step("put", version=version, sizes=SIZES, box=True))[0])
 
 
-def test_a_version_waits_on_the_disk_in_a_file_that_has_no_name(cluster: Cluster, spooler: Spooler, folder: Path) -> None:
+def test_a_version_waits_on_the_disk_in_a_file_that_has_no_name(
+        cluster: Cluster, spooler: Spooler, folder: Path) -> None:
     job = spooler()
     succeed(job.step("begin", version=1))
     with cluster.paused(*NODES):
         sent = put(job, 1)
         succeed(job.step("finish", version=1))
-        (file,) = files(job, folder)
+        (file,) = spool_files(job, folder)
         assert (stat.S_IMODE(file.stat().st_mode), file.stat().st_nlink, os.listdir(folder)) == (0o600, 0, [])
     assert 12 * MiB < succeed(job.step("wait", version=1))[0]["spooled_bytes"] < 48 * MiB
     assert digests(cluster, "r", 1) == sent
-    wait_for("the file's end", lambda: not files(job, folder))
+    wait_for("the file's end", lambda: not spool_files(job, folder))
 
 
 @pytest.mark.parametrize("damage, error", [("overwrite", "corrupt"), ("truncate", "io")])
@@ -83,7 +77,7 @@ def test_a_disk_that_gives_back_other_bytes_costs_only_that_version(
     with cluster.paused(*NODES):
         put(job, 1)
         succeed(job.step("finish", version=1))
-        with files(job, folder)[0].open("r+b", buffering=0) as file:
+        with spool_files(job, folder)[0].open("r+b", buffering=0) as file:
             if damage == "truncate":
                 file.truncate(0)
             for slot in range(12 if damage == "overwrite" else 0):
@@ -99,7 +93,8 @@ def test_a_disk_that_gives_back_other_bytes_costs_only_that_version(
 @pytest.mark.parametrize("env, reason", [({"CAIRN_SPOOL": "/no/such/folder"}, "No such file or directory"),
                                          ({"CAIRN_SPOOL": "off"}, "no spool folder is set"),
                                          ({"CAIRN_SPOOL_SIZE": "1KiB"}, "is full at 1")])
-def test_a_commit_that_blocked_says_why(cluster: Cluster, spooler: Spooler, env: dict[str, str], reason: str) -> None:
+def test_a_commit_that_blocked_says_why(
+        cluster: Cluster, spooler: Spooler, env: dict[str, str], reason: str) -> None:
     job = spooler(**env)
     succeed(job.step("begin", version=1))
     with cluster.paused(*NODES):
@@ -118,8 +113,8 @@ def test_a_host_that_dies_with_a_full_spool_leaves_no_version_and_frees_its_room
         succeed(job.step("begin", version=version, take_over=True))
         with cluster.paused(*NODES):
             puts = [job.send(rank, "put", version=version, sizes={f"{rank}": 20 * MiB}) for rank in range(2)]
-            wait_for("a full spool", lambda: all(map(is_waiting, job.ranks)) and sum(
-                file.stat().st_size for file in files(job, folder)) == 10 * MiB)
+            wait_for("a full spool", lambda:
+                     all(map(is_waiting, job.ranks)) and spool_bytes(job, folder) == 10 * MiB)
             assert not any(put.done() for put in puts)
             if token == "dies":
                 job.kill()
@@ -139,12 +134,13 @@ def test_a_rank_has_one_version_on_the_disk(cluster: Cluster, spooler: Spooler, 
         wait_for("the begin to wait", lambda: is_waiting(job.ranks[0]))
     succeed([job.ranks[0].receive(beginning)])
     with cluster.paused(*NODES):
-        wait_for("the first file's end", lambda: not files(job, folder))
+        wait_for("the first file's end", lambda: not spool_files(job, folder))
     assert "last version was still being sent" in succeed(commit(job, 2))[0]["blocked_by"]
     succeed(job.step("wait", version=1))
 
 
-def test_versions_that_are_open_together_do_not_wait_for_each_other(cluster: Cluster, spooler: Spooler) -> None:
+def test_versions_that_are_open_together_do_not_wait_for_each_other(
+        cluster: Cluster, spooler: Spooler) -> None:
     job = spooler()
     for version in (1, 2):
         succeed(job.step("begin", version=version))
@@ -156,7 +152,8 @@ def test_versions_that_are_open_together_do_not_wait_for_each_other(cluster: Clu
     assert {version: digests(cluster, "r", version) for version in sent} == sent
 
 
-def test_a_program_that_waits_for_its_commits_stops_spooling(cluster: Cluster, spooler: Spooler, folder: Path) -> None:
+def test_a_program_that_waits_for_its_commits_stops_spooling(
+        cluster: Cluster, spooler: Spooler, folder: Path) -> None:
     job = spooler()
     succeed(job.step("begin", version=1))
     with cluster.paused(*NODES):
@@ -170,7 +167,8 @@ def test_a_program_that_waits_for_its_commits_stops_spooling(cluster: Cluster, s
     assert stats["spooled_bytes"] == 0 and "after blocking commits" in stats["blocked_by"]
 
 
-def test_the_clients_file_sets_the_spool_and_the_benchmark_shows_what_is_lost(cluster: Cluster, folder: Path) -> None:
+def test_the_clients_file_sets_the_spool_and_the_benchmark_shows_what_is_lost(
+        cluster: Cluster, folder: Path) -> None:
     with (cluster.dir / "client.toml").open("a") as file:
         file.write(f'spool = "{folder}"\nspool_size = "1KiB"\n')
     bench = ("bench", "--ranks", 1, "--bytes", "64MiB", "--versions", 1, "--async", "--client-memory", "8MiB",

@@ -14,6 +14,7 @@ from .folders import Folders
 from .history import Recorder
 from .lineage import KEEP, Heirs, Unfit, tend
 from .readers import Look, Reader, read_versions, saved_versions
+from .spools import Spoolers
 from .tiers import browse
 from .writers import Writers
 
@@ -30,7 +31,7 @@ def runs_of(names: list[str]) -> list[str]:
 
 
 class Load:
-    """Writes the runs NAME-0, NAME-1 and so on, NAME-lineage, NAME-unfit and NAME-folders, which must be new.
+    """Writes the runs NAME-0, NAME-1 and so on, and NAME-lineage, -unfit, -spool and -folders. All are new.
 
     `config` must be an administrator's. `archive` is a file with the cluster's [archive].
     """
@@ -42,12 +43,13 @@ class Load:
         self.name = name
         self.lineage = f"{name}-lineage"
         self.unfit = f"{name}-unfit"
+        self.spool = f"{name}-spool"
         self.folders = Folders(f"{name}-folders", config, recorder, timeout_s)
-        self.runs = [*runs_of([name]), self.lineage, self.unfit, self.folders.run]
+        self.runs = [*runs_of([name]), self.lineage, self.unfit, self.spool, self.folders.run]
         self.timeout_s = timeout_s
 
-    def connect(self, config: Path | None = None) -> Client:
-        return Client(config or self.config, self.recorder, self.timeout_s)
+    def connect(self, config: Path | None = None, env: dict[str, str] | None = None) -> Client:
+        return Client(config or self.config, self.recorder, self.timeout_s, env=env)
 
     def connect_to_archive(self) -> Client:
         return Client(self.config, self.recorder, self.timeout_s, archive=self.archive)
@@ -59,6 +61,7 @@ class Load:
 
         for run in runs_of([self.name]):
             yield Writers(run, f"{seed} {run}", version_bytes, self.connect, self.recorder).work
+        yield Spoolers(self.spool, f"{seed} {self.spool}", version_bytes, self.connect, self.recorder).work
         for number, look in enumerate(LOOKS):
             yield reader(look, runs_of([self.name, *peers]), f"{self.name} {number}", self.connect)
 
