@@ -224,7 +224,8 @@ void PutQueue::charge(std::size_t bytes) {
     const bool waits = memory_.unused() < batch_bytes_;
     const Instant began = Clock::now();
     open_.memory = memory_.take(batch_bytes_, account_, stop_);
-    const std::string obstacle = waits ? spool_.obstacle() : "";
+    // The packer takes a segment's batches at once, so most batches do not wait even then.
+    const std::string obstacle = waits || links_limit_ ? spool_.obstacle() : "";
     links_limit_ = !obstacle.empty();
     if (waits) waits_[obstacle] += Clock::now() - began;
   }

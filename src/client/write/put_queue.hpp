@@ -70,7 +70,7 @@ class PutQueue {
   format::FramePlan plan_;
   std::size_t block_frames_ = 0;
   bool last_shrank_ = false;
-  bool links_limit_ = false;  ///< The last batch had to wait for them, so the caller's core is idle anyway.
+  bool links_limit_ = false;  ///< Puts have had to wait for them, so the caller's core is idle anyway.
 
   std::map<std::string, Clock::duration> waits_;
   Spool spool_;
