@@ -1,0 +1,53 @@
+# The spool
+
+## The problem
+
+The lab's links need 65 to 87 s for a checkpoint, and no tuning of the nodes changes that. `commit_async` was meant to hide it, but a put
+copied the raw bytes, so with the default 64 MiB the solver was blocked for 96% of a blocking commit. *Lost* below is the time blocked plus the
+CPU time of the library's threads, as if no core were spare.
+
+## The roofline
+
+A rank of a tenth of the lab's size has 500 MB and 55 MB/s. With the fast codec (ratio 1.48, 337 MB), the links need 7.4 s for a first version and 7.9 s for the
+next, which meets the drain. No design avoids compressing once, 0.25 to 0.3 s, and then parity, TLS and TCP, 0.5 s. That is 0.10, and the spool in memory is at it.
+A disk adds its writes and reads and two checksums. To go lower, the codec or the network stack must get cheaper; here the kernel's bridge and shaper
+also run on the sender's time.
+
+## The design, and what else was weighed
+
+- **The spool lies before the packer,** and holds bodies of frames. Finished segments would be simpler to store, but their size and place depend on which nodes are
+  up, which a put must not wait to learn. And a body can still be decoded for a better codec.
+- **A put cannot know which commit follows.** Always using the fast codec would make a blocking commit 7% longer. So a Store goes by its last commits, and guesses
+  "background" for the first if it has room. If that was wrong, the packer decodes what is spooled and compresses it again while the caller waits.
+- **The newest batch goes to the disk,** and only when memory runs low. It can still be sent from memory while it is being written. So a put waits for the
+  disk or the links, whichever is first, and a slow disk is never worse than none.
+- **A host's ranks share the limit by locks on byte ranges of the folder.** A file of counts would outlive a crash, and could be shared between users only if all could write it.
+- **`begin` waits until the last version is sent, not for its outcome,** and only if that version is on the disk. One thread may act as several ranks, or finish versions out
+  of order, and would then wait for itself. It waits after admission, or the other ranks' deadline would count it as absent.
+- Copy on write was not built: a solver's next sweep touches every page, so it copies everything, later and dearer.
+
+## Measurements
+
+`bench/spool.sh` with two ranks, 16 nodes in memory, TLS, AMReX's Rayleigh-Taylor boxes, and the spool on a virtual disk, on an idle 32-core EPYC. Three runs of two versions,
+with all ways side by side on clusters of their own. These are from before the modelled codec.
+
+| Way | First version, s | Second, s |
+|---|---|---|
+| Blocking, before the spool | 6.98 to 6.99 | 7.25 to 7.37 |
+| Blocking | 6.98 to 6.99 | 7.33 to 7.34 |
+| Blocking, but guessed to be in the background | 7.01 to 7.02 | 7.26 to 7.35 |
+| The links with the fast codec (the stall of the next two) | 7.43 to 7.47 | 7.82 to 7.92 |
+| Lost, with memory (351 MiB used) | 0.80, 0.94, 1.73 | 0.78 to 0.86 |
+| Lost, with 64 MiB and a disk | 1.03, 1.18, 1.45 | 1.03 to 1.06 |
+| Blocked, with 64 MiB and no disk | 6.33 to 6.40 | 7.25 to 7.45 |
+
+Each by itself: compressing in the put cuts the memory that hides a commit from the state's size to 0.69 of it. The disk cuts the time blocked at 64 MiB from 7.3 s to 0.4.
+Compressing again keeps a wrong guess at 7.02 s, where the fast codec takes 7.44, for 0.7 s of CPU. The slow first versions were slow in their puts (1.15 and 0.75 s blocked), probably from
+the first touch of memory and of disk blocks; that was not profiled. Handing bodies to the segment without a copy, direct I/O and `fallocate` were not measured alone.
+
+**A wrong guess:** with no room left, a put waits for the links, and may as well use the better codec. The first rule did so only after a batch that had waited. But the packer takes seven
+batches at once, so six in seven did not, and the second version in the last row is as slow as the fast codec. The choice now lasts until the disk has room again.
+
+## Not done
+
+What the background does to a real solver's collectives has not been measured. `cairn exec` still waits for each commit.
