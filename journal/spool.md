@@ -46,7 +46,23 @@ Compressing again keeps a wrong guess at 7.02 s, where the fast codec takes 7.44
 the first touch of memory and of disk blocks; that was not profiled. Handing bodies to the segment without a copy, direct I/O and `fallocate` were not measured alone.
 
 **A wrong guess:** with no room left, a put waits for the links, and may as well use the better codec. The first rule did so only after a batch that had waited. But the packer takes seven
-batches at once, so six in seven did not, and the second version in the last row is as slow as the fast codec. The choice now lasts until the disk has room again.
+batches at once, so six in seven did not, and the second version in the last row is as slow as the fast codec. The choice now lasts until the disk has room again, which gave 6.87 s.
+
+### With the modelled codec
+
+Three more runs, with six clusters side by side. The host took 55, 28 and 3 s of CPU away from them, and the figures are in that order.
+
+| Way | First version, s | Second, s |
+|---|---|---|
+| Blocking, without the spool's code (two clusters) | 5.37 | 5.45 to 5.53 |
+| Blocking | 5.53, 5.42, 5.37 | 5.88, 5.68, 5.49 |
+| Blocking, but guessed to be in the background | 5.66, 5.59, 5.51 | 5.87, 5.52, 5.69 |
+| Blocking, `--effort fast` | 7.47, 7.47, 7.44 | 7.93, 7.94, 7.90 |
+| Lost, with memory | 1.98, 1.06, 0.87 | 1.11, 0.93, 0.85 |
+| Lost, with 64 MiB and a disk | 1.54, 1.47, 1.23 | 1.26, 1.24, 1.03 |
+
+Two costs remain. A wrong guess makes a first blocking version 3% longer, as what is sent before `commit` is called has the fast codec. And with 64 MiB and no disk, a second version
+blocks for 6.87 s where raw copies and the modelled codec take 4.9, since a put cannot model; it loses 7.4 s against about 8.5, as it needs 2.2 s less CPU.
 
 ## Not done
 
