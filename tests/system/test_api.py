@@ -5,9 +5,16 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster
+from support import set_versions_ahead
 
 SOURCE = "".join(file.read_text() for file in sorted((Path(__file__).parent / "api").glob("*_test.cpp")))
 NAMES = [".".join(parts) for parts in re.findall(r"^TEST(?:_F)?\((\w+), (\w+)\)", SOURCE, re.MULTILINE)]
+
+
+@pytest.fixture(scope="module", autouse=True)
+def no_room_ahead(shared: Cluster) -> None:
+    """Room for a next version of every earlier test's run would push a test's own versions out."""
+    set_versions_ahead(shared, 0)
 
 
 @pytest.mark.parametrize("name", NAMES)
