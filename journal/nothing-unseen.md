@@ -61,8 +61,8 @@ all of a large old version, and the drop runs later on another thread. The store
 version and one of a byte then lost the large one at once, for room that it never used. It now goes by the newest alone. A run that saves
 small versions on a base and then a full one gets too little, and that one waits for its look.
 
-**Bases are not spared.** A restart point may borrow from a chain that reaches back to the run's start, and nothing cheap says how much.
-Sparing the chain would leave such runs with no room ahead. A base goes at most one period sooner than it did.
+**Bases go last, and are not spared.** A restart point may borrow from a chain that reaches back to the run's start, and nothing cheap says how much.
+Sparing the chain would leave such runs with no room ahead. At first a base went like any other version; see below.
 
 **When `--when-full refuse` refuses.** At once would refuse writers for a healthy look of 100 ms. When all versions in line are stuck would
 take minutes with thousands of small ones. So it is 8 s in which nodes took none of the version's shards: enough to pass over a denied version (5 s) and look at the next.
@@ -84,3 +84,35 @@ go to the program that is filling the disk. A program that keeps writing can sti
 
 **Listings** get 2 s, or 2 ms for each pack if that is longer, and then the look asks by name. A fixed short limit would make a large
 version, for which even a slow listing is quicker, fall back on a million requests.
+
+## What a tester found
+
+A tester (a model) who had not written the rule tried to break it on real processes, mostly 4 to 6 nodes of 24 to 64 MiB on a heavily loaded machine.
+No last copy and no unpersisted version was evicted, and no writer waited for good.
+
+| Fault | Shown by | Now |
+|---|---|---|
+| A restart point left the buffer with its base, for room that nobody needed yet | Another run's two older versions stayed, since they were younger than the base | A node first tries to make the room without restart points' bases. Only 64 count, as it must name all that it passes over in each question |
+| A small restart point left a buffer that was 0.1% full | 39 versions of 1,000 bytes in another run. The bound of 32 small versions knew nothing of restart points | They stay, up to 4,096. A node believes that answer for a minute, or it would ask about each after every version |
+| `advise` promised no wait, and 46 MiB of room, 12 s into an outage | The put of 12 MiB that followed was refused | It counts only free bytes while the drain is stalled and a look is stuck. A stuck look alone would not do: one denied version would stop all jobs that ask first |
+
+These held:
+
+| Case | Result |
+|---|---|
+| 150 ranks wait on nodes with 32 MiB of memory, through a failover | A read of 200 MiB beside them took 0.4 s. All committed 1.1 s after the outage |
+| During the wait, with the packs deleted: the coordinator, another node or all nodes are killed, or one is wiped | The last copy stayed. The writer, with a deadline of 10 s, waited up to 70 s and committed within 1 s of the archive's return |
+| 18 nodes with versions of 1, 6 and 20 MiB; 37 runs; a run on bases | Each first checkpoint of an outage got through |
+| All nodes restart in turn while the archive rejects uploads | Looks and evictions go on |
+
+These were left:
+
+- **Denied versions are passed over 16 at a time,** at 5 s for each batch. A writer behind 60 of them waited 25 s. Asking about all at once
+  would start hundreds of looks from each node in every outage.
+- **A shard does not move to another disk of its node** when its own must evict. With four disks of 8 or 16 MiB, the first checkpoints of an outage committed, but not all
+  were whole. The margin of the room ahead is up to a 64th of the node, which on real disks is far more than the shards' uneven spread. That was reasoned, not measured.
+- **Finished runs' restart points are never evicted ahead of need.** In a buffer that is full of them, a run gets its room ahead only from its own older versions.
+
+The fault harness once failed in a rolling restart, which looked like this rule's doing. It was not: two of two further runs failed the same way
+with no version persisted, and so nothing to evict. `cairn wait` waits for the commit of an open version that may lack shards, the buffer was
+full, and the harness kept rejecting uploads.

@@ -159,7 +159,8 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::Advise& query) const {
-    return {.advice = advise(state, versions, plans.drain.pace(), query.run, query.bytes)};
+    const DrainPlan& drain = plans.drain;
+    return {.advice = advise(state, versions, drain.pace(), drain.in_outage(), query.run, query.bytes)};
   }
 
   Answer operator()(const query::Enlist& query) { return enlist(state, query), Answer{}; }

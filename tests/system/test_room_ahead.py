@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (FULL, MiB, Start, check, info, node_statuses, put, put_cold, set_versions_ahead,
-                     start_put, whole_status)
+from support import (FULL, MiB, Start, block, check, content, info, node_statuses, put, put_cold,
+                     set_versions_ahead, start_put, whole_status)
 
 NODES = (0, 1, 2, 3)
 FLAGS = ("--nodes", 4, "--capacity", "128MiB")
@@ -66,6 +66,56 @@ def test_a_restart_point_goes_only_when_a_writer_needs_its_room(cluster: Cluster
     assert info(cluster, "r", 2)["buffered"]
     put(cluster, "r", 3, 40 * MiB)
     assert not info(cluster, "r", 2)["buffered"]
+
+
+def save_on_last(cluster: Cluster, run: str, version: int, size: int) -> None:
+    own = block(cluster, "own", content(run, version, size))
+    cluster.run("put", run, version, own, "--base", version - 1)
+    cluster.run("persist", run, version)
+
+
+def test_a_restart_points_bases_stay_while_other_versions_can_make_the_room(cluster: Cluster) -> None:
+    save(cluster, "a", 1, 12 * MiB)
+    for version in 2, 3:
+        save_on_last(cluster, "a", version, 100)
+    for version in 1, 2, 3:
+        save(cluster, "b", version, 14 * MiB)
+    wait_free(cluster, 14 * MiB)
+    assert info(cluster, "a", 3)["buffered"] and not info(cluster, "b", 1)["buffered"]
+
+
+def test_a_run_on_bases_gets_room_from_them(cluster: Cluster) -> None:
+    save(cluster, "r", 1, 12 * MiB)
+    for version in range(2, 7):
+        save_on_last(cluster, "r", version, 12 * MiB)
+    wait_free(cluster, 12 * MiB)
+    with cluster.paused("archive"):
+        put(cluster, "r", 7, 12 * MiB, "--base", 6, "--when-full", "refuse")
+
+
+def test_another_runs_small_versions_do_not_push_out_a_small_restart_point(cluster: Cluster) -> None:
+    save(cluster, "a", 1, MiB)
+    save(cluster, "b", 1, MiB)
+    save_on_last(cluster, "b", 2, 100)
+    for version in range(1, 35):
+        put(cluster, "busy", version, 256 * 1024)
+    wait_for("later ones to go", lambda: not info(cluster, "busy", 2)["buffered"])
+    with cluster.paused("archive"):
+        assert info(cluster, "a", 1)["buffered"] and info(cluster, "b", 2)["buffered"]
+        check(cluster, "a", 1, MiB)
+
+
+def test_advice_in_an_outage_counts_only_the_room_that_is_free(cluster: Cluster) -> None:
+    def advice(size: int) -> dict[str, object]:
+        return dict(cluster.json("advise", "r", size))
+
+    save(cluster, "r", 1, 40 * MiB)
+    with cluster.paused("archive"):
+        put(cluster, "r", 2, 16 * MiB)
+        wait_for("the wait to be foreseen", lambda: advice(16 * MiB)["must_wait"])
+        assert advice(16 * MiB)["wait_s"] is None and not advice(4 * MiB)["must_wait"]
+        put(cluster, "r", 3, 4 * MiB, "--when-full", "refuse")
+    wait_for("the room to count again", lambda: not advice(16 * MiB)["must_wait"])
 
 
 def test_room_is_not_made_of_what_the_archive_has_lost(cluster: Cluster) -> None:

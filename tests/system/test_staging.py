@@ -5,7 +5,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import FULL, MiB, Start, block, check, content, copy_in_use, damage, info, largest, put, put_cold
+from support import (FULL, MiB, Start, block, check, content, copy_in_use, damage, info, largest, put,
+                     put_cold, set_versions_ahead)
 
 SIZE = 12 * MiB
 MANY_SEGMENTS = [f"key-{number}" for number in range(24)]
@@ -50,11 +51,13 @@ def check_spread(cluster: Cluster) -> None:
 
 
 def test_an_heir_does_not_push_out_its_base(cluster: Cluster, archive: Path) -> None:
+    set_versions_ahead(cluster, 0)  # So that the staging has to evict, and the base is the oldest.
     put(cluster, "r", 1, SIZE)
     put_heir(cluster, 2, SIZE)
     for version in range(1, 5):
         put(cluster, "other", version, SIZE)
         cluster.run("persist", "other", version)
+    wait_for("the base to be listed as buffered", lambda: bool(info(cluster, "r", 1)["buffered"]))
     cluster.run("stage", "r", 2)
     take_away(archive)
     assert cluster.run("get", "r", 2, "data").out == content("r", 1, SIZE)

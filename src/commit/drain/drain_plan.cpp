@@ -65,8 +65,12 @@ std::optional<Status> DrainPlan::check_archived(const query::CheckArchived& quer
 Answer DrainPlan::clear(const query::MayEvict& query, const OpenVersions& versions) {
   Answer answer{.free_bytes = room_ahead_.free_bytes(state_, versions)};
   std::vector<TxnId> txns = query.txns;
-  for (const TxnId txn : query.ahead)
-    is_restart_point(state_.ledger, txn) ? void(answer.spared.insert(txn)) : txns.push_back(txn);
+  for (const TxnId txn : query.ahead) {
+    const RestartNeed need = restart_need(state_.ledger, txn);
+    if (need == RestartNeed::none) txns.push_back(txn);
+    if (need == RestartNeed::base) answer.bases.insert(txn);
+    if (need == RestartNeed::point) answer.spared.insert(txn);
+  }
   for (const TxnId txn : txns) {
     if (pack_audit_.keeps(txn)) {
       answer.cleared[txn] = 0ms;

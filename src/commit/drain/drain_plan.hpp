@@ -22,6 +22,8 @@ class DrainPlan {
   void hear(NodeId node, const NodeFacts& facts, bool new_session);
   void pass(Millis elapsed) { meter_.pass(elapsed, !state_.ledger.unpersisted().empty()); }
   DrainPace pace() const;
+  /// Whether the archive neither takes data nor shows it, so that nodes can evict nothing.
+  bool in_outage() const { return pace().stalled && clearance_.any_stuck(); }
   /// Whether this term has read the log to its end, or has tried and failed.
   bool tried_archive() const { return checked_ || archive_failed_; }
   bool checked() const { return checked_; }

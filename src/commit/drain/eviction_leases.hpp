@@ -23,6 +23,9 @@ class EvictionLeases {
   /// Any loss goes into its version's record. It waits for `may_record`, which says that the catalog has
   /// been compared with the log, or found to be ahead of it.
   void collect(bool may_record);
+  bool any_stuck() const {
+    return std::ranges::any_of(looks_, [](const auto& entry) { return entry.second.stuck; });
+  }
   void describe(Health& health) const;
 
  private:

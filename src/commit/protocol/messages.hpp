@@ -305,8 +305,9 @@ struct Noted {
 
 /// A node's part in the clearing of evictions. See eviction_leases.hpp.
 struct Evicting {
-  bool waits = false;        ///< A put waits for a clearance.
-  std::set<TxnId> answered;  ///< Its looks that the archive has answered since the last facts.
+  bool waits = false;            ///< A put waits for a clearance.
+  std::set<TxnId> answered;      ///< Its looks that the archive has answered since the last facts.
+  std::uint64_t free_bytes = 0;  ///< What it can take with no eviction.
 };
 
 struct NodeFacts {

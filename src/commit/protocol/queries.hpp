@@ -281,6 +281,7 @@ struct Answer {
   std::set<TxnId> stuck;         ///< The archive does not show these, so others are to go first.
   std::set<TxnId> spared;        ///< Those of `ahead` that stay until a put needs their room.
   std::uint64_t free_bytes = 0;  ///< See RoomAhead.
+  std::set<TxnId> bases;         ///< Those of `ahead` that stay while others can make the room.
 };
 
 /// Client to any node, which passes it to the coordinator.

@@ -72,10 +72,17 @@ std::uint64_t bytes_to_drain(const Ledger& ledger, const OpenVersions& versions,
   return stored;
 }
 
+/// Every node takes as much of a version as the fullest.
+std::uint64_t free_unevicted(const NodeSessions& roster) {
+  const std::vector<NodeId> nodes = roster.writable_nodes();
+  const auto free_on = [&](NodeId node) { return roster.facts(node).evicting.free_bytes; };
+  return nodes.empty() ? 0 : free_on(std::ranges::min(nodes, {}, free_on)) * nodes.size();
+}
+
 }  // namespace
 
 Advice advise(const CoordinatorState& state, const OpenVersions& versions, const DrainPace& pace,
-              const std::string& run, std::uint64_t bytes) {
+              bool in_outage, const std::string& run, std::uint64_t bytes) {
   const double parity = parity_factor(state.roster.map());
   const double cost = cost_of_a_byte(state.ledger, run, parity);
   const auto largest_in = [&](std::uint64_t room) {
@@ -83,14 +90,16 @@ Advice advise(const CoordinatorState& state, const OpenVersions& versions, const
   };
   const Room room = with_kept(state, survey_room(state, versions));
   const std::uint64_t kept = room.unpersisted - state.ledger.unpersisted_totals().footprint;
-  const std::uint64_t free = room.free() - std::min(room.free(), room.wanted);
+  const std::uint64_t usable = in_outage ? std::min(room.free(), free_unevicted(state.roster)) : room.free();
+  const std::uint64_t free = usable - std::min(usable, room.wanted);
 
   Advice advice{.fits = bytes <= largest_in(writable(state.roster.full_capacity())),
                 .free_bytes = largest_in(free)};
   advice.must_wait = advice.fits && (bytes > advice.free_bytes || free < least_footprint);
   if (advice.fits && !advice.must_wait) advice.wait = 0ms;
   // It may wait for nodes that are down, or for what is kept to be let go, and not for the drain.
-  if (!advice.must_wait || bytes > largest_in(room.limit - std::min(room.limit, kept))) return advice;
+  if (!advice.must_wait || in_outage || bytes > largest_in(room.limit - std::min(room.limit, kept)))
+    return advice;
 
   const std::uint64_t needed = whole(std::ceil(static_cast<double>(bytes) * cost)) + least_footprint;
   const std::uint64_t all = room.used() + room.wanted + needed;

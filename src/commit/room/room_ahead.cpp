@@ -8,6 +8,8 @@ namespace {
 // Every node asks, and the answer takes a pass over all runs.
 constexpr Millis figure_lasts = 500ms;
 constexpr Millis least_active_for = 1h;
+// Each node names all that it passes over in every question, and a chain of bases may have no end.
+constexpr int most_bases = 64;
 
 // That of its newest version, or 0 once it has been idle for twice its last interval.
 std::uint64_t next_footprint(const CoordinatorState& state, const Ledger::Run& run) {
@@ -39,9 +41,15 @@ std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVer
   return free_bytes_ = (all + all / 8) / nodes + std::min(all, state.roster.live_capacity() / nodes / 64);
 }
 
-bool is_restart_point(const Ledger& ledger, TxnId txn) {
+RestartNeed restart_need(const Ledger& ledger, TxnId txn) {
   const Record* record = ledger.find(txn);
-  return record != nullptr && record == restart_point(ledger, ledger.run(record->run));
+  const Record* heir = record != nullptr ? restart_point(ledger, ledger.run(record->run)) : nullptr;
+  if (heir != nullptr && heir == record) return RestartNeed::point;
+  for (int bases = 0; bases < most_bases && heir != nullptr && heir->base; ++bases) {
+    if (heir->base->txn == txn) return RestartNeed::base;
+    heir = ledger.find(heir->base->txn);
+  }
+  return RestartNeed::none;
 }
 
 }  // namespace cairn::commit

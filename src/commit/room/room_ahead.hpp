@@ -17,7 +17,8 @@ class RoomAhead {
   Millis good_until_{0};
 };
 
-/// Whether only a writer that needs its room may have it evicted.
-bool is_restart_point(const Ledger& ledger, TxnId txn);
+/// What a version is to its run's next restart.
+enum class RestartNeed : std::uint8_t { none, base, point };
+RestartNeed restart_need(const Ledger& ledger, TxnId txn);
 
 }  // namespace cairn::commit

@@ -12,6 +12,7 @@ constexpr Millis longest_silence = 3s;
 constexpr Millis review_period = 2s;
 constexpr Millis eviction_lasts = 500ms;
 constexpr std::size_t most_surplus_asked = 16;
+constexpr Millis reprieve_lasts = 60s;
 constexpr Millis shortest_rest = 5ms;
 constexpr Millis longest_rest = 100ms;
 
@@ -21,6 +22,10 @@ constexpr Millis time_per_version = 16ms;
 constexpr std::uint64_t bytes_per_ms = MiB;
 constexpr std::size_t least_ahead = 16;
 constexpr std::size_t most_ahead = 256;
+
+bool restart_needs(const commit::Answer& answer, TxnId txn) {
+  return answer.spared.contains(txn) || answer.bases.contains(txn);
+}
 
 }  // namespace
 
@@ -37,8 +42,10 @@ void EvictionGuard::stop() {
   node_.store.resume_puts();
 }
 
-void EvictionGuard::set_surplus(std::set<TxnId> txns) {
+void EvictionGuard::set_surplus(std::map<TxnId, bool> txns) {
   const std::lock_guard lock(mutex_);
+  std::erase_if(reprieved_, [](const auto& until) { return Clock::now() >= until.second; });
+  std::erase_if(txns, [this](const auto& txn) { return txn.second && reprieved_.contains(txn.first); });
   surplus_ = std::move(txns);
   wanted_.notify_one();
 }
@@ -92,24 +99,56 @@ commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& sto
   // The puts may have been given up, or another version may have made their room.
   std::erase_if(awaited_, [](const auto& asked) { return Clock::now() > asked.second + eviction_lasts; });
   std::ranges::copy(awaited_ | std::views::keys, std::inserter(txns, txns.end()));
-  std::ranges::copy(surplus_ | std::views::take(most_surplus_asked), std::inserter(txns, txns.end()));
+  txns.insert(bases_.begin(), bases_.end());
+  std::set<TxnId> ahead = ahead_;
+  for (const auto& [txn, may_stay] : surplus_ | std::views::take(most_surplus_asked))
+    (may_stay ? ahead : txns).insert(txn);
   std::erase_if(cleared_, [](const auto& until) { return Clock::now() >= until.second; });
-  return {{txns.begin(), txns.end()}, {ahead_.begin(), ahead_.end()}};
+  return {{txns.begin(), txns.end()}, {ahead.begin(), ahead.end()}};
 }
 
-void EvictionGuard::note_leases(const commit::Answer& answer) {
+void EvictionGuard::note_leases(const commit::query::MayEvict& question, const commit::Answer& answer) {
   std::unique_lock lock(mutex_);
   answered_at_ = Clock::now();
   if (!awaited_.empty()) waited_ += answered_at_ - std::exchange(awaited_since_, answered_at_);
   if (!answer.cleared.empty()) foresight_ = std::ranges::max(answer.cleared | std::views::values);
+  for (const TxnId txn : question.ahead) {
+    const auto surplus = surplus_.find(txn);
+    if (surplus == surplus_.end() || !surplus->second || !restart_needs(answer, txn)) continue;
+    surplus_.erase(surplus);
+    reprieved_[txn] = answered_at_ + reprieve_lasts;
+  }
   std::vector<TxnId> dropped;
   for (const auto& [txn, time] : answer.cleared) {
     awaited_.erase(txn);
     cleared_[txn] = answered_at_ + time;
-    if (surplus_.erase(txn) > 0 && time > 0ms) dropped.push_back(txn);
+    const auto surplus = surplus_.find(txn);
+    // One that was cleared only in case a put needs its room may be a restart point.
+    if (surplus == surplus_.end() || (surplus->second && !std::ranges::binary_search(question.ahead, txn)))
+      continue;
+    surplus_.erase(surplus);
+    if (time > 0ms) dropped.push_back(txn);
   }
   lock.unlock();
   for (const TxnId txn : dropped) drop_(txn);
+}
+
+bool EvictionGuard::make_room(const commit::Answer& answer) {
+  std::set<TxnId> may_go;
+  for (const auto& [txn, time] : answer.cleared) {
+    if (time > 0ms && ahead_.contains(txn)) may_go.insert(txn);
+  }
+  std::set<TxnId> spared = answer.spared;
+  spared.insert(answer.bases.begin(), answer.bases.end());
+  ahead_ = node_.store.make_room(answer.free_bytes, may_go, spared);
+  bases_.clear();
+  const auto is_stuck = [&](TxnId txn) { return answer.stuck.contains(txn); };
+  if (!std::ranges::all_of(ahead_, [&](TxnId txn) { return spared.contains(txn) || is_stuck(txn); }))
+    return false;
+  if (answer.bases.empty()) return true;
+  bases_ = node_.store.make_room(answer.free_bytes, may_go, answer.spared);
+  std::erase_if(bases_, [&](TxnId txn) { return !answer.bases.contains(txn); });
+  return std::ranges::all_of(bases_, is_stuck);
 }
 
 bool EvictionGuard::ask(const commit::query::MayEvict& question, const std::stop_token& stop) {
@@ -119,19 +158,14 @@ bool EvictionGuard::ask(const commit::query::MayEvict& question, const std::stop
   // One stays last until it is cleared like any other, so that a pause between checkpoints costs no new wait.
   std::map<TxnId, bool> last;
   for (const TxnId txn : answer.stuck) last[txn] = true;
-  std::set<TxnId> may_go;
-  for (const auto& [txn, time] : answer.cleared) {
-    last[txn] = false;
-    if (time > 0ms && ahead_.contains(txn)) may_go.insert(txn);
-  }
+  for (const auto& [txn, time] : answer.cleared) last[txn] = false;
   node_.store.evict_last(last);
-  note_leases(answer);
-  ahead_ = node_.store.make_room(answer.free_bytes, may_go, answer.spared);
-  const auto is_settled = [&](TxnId txn) {
-    return answer.spared.contains(txn) || answer.stuck.contains(txn);
-  };
-  if (!std::ranges::all_of(ahead_, is_settled)) return review_room(), false;
-  return std::ranges::all_of(question.txns, [&](TxnId txn) { return answer.cleared.contains(txn); });
+  note_leases(question, answer);
+  if (!make_room(answer)) return review_room(), false;
+  const auto is_cleared = [&](TxnId txn) { return answer.cleared.contains(txn); };
+  return std::ranges::all_of(question.txns, is_cleared) &&
+         std::ranges::all_of(question.ahead,
+                             [&](TxnId txn) { return is_cleared(txn) || restart_needs(answer, txn); });
 }
 
 void EvictionGuard::work(const std::stop_token& stop) {

@@ -18,8 +18,9 @@ class EvictionGuard {
   EvictionGuard(Resources& node, std::function<void(TxnId)> drop);
   ~EvictionGuard() { stop(); }
 
-  /// Has these dropped, each once it is cleared. They take the place of those given before.
-  void set_surplus(std::set<TxnId> txns);
+  /// Has these dropped, each once it is cleared. They take the place of those given before. One that comes
+  /// with true stays if a restart needs it.
+  void set_surplus(std::map<TxnId, bool> txns);
   /// The room that is to be kept free may have changed, or what can go for it.
   void review_room();
   /// For how long it has held puts back since the node started.
@@ -36,7 +37,9 @@ class EvictionGuard {
   bool evicts() const { return !awaited_.empty() || Clock::now() < evicts_until_; }
   /// Waits until there is something to ask.
   commit::query::MayEvict await_question(const std::stop_token& stop);
-  void note_leases(const commit::Answer& answer);
+  void note_leases(const commit::query::MayEvict& question, const commit::Answer& answer);
+  /// Returns whether a later answer could make no more room.
+  bool make_room(const commit::Answer& answer);
   /// Returns whether nothing is left that a later answer could clear.
   bool ask(const commit::query::MayEvict& question, const std::stop_token& stop);
   void work(const std::stop_token& stop);
@@ -46,11 +49,13 @@ class EvictionGuard {
   mutable std::mutex mutex_;  ///< Taken under a store's lock, so no store is called under it.
   std::condition_variable_any wanted_;
   std::map<TxnId, Instant> cleared_;  ///< Until when.
-  std::set<TxnId> surplus_;
-  Instant evicts_until_;  ///< Till then, what will be evicted next is kept cleared.
-  Millis foresight_{0};   ///< The longest clearance in the last answer that had any.
+  std::map<TxnId, bool> surplus_;
+  std::map<TxnId, Instant> reprieved_;  ///< Surplus that a restart needs, and until when that is believed.
+  Instant evicts_until_;                ///< Till then, what will be evicted next is kept cleared.
+  Millis foresight_{0};                 ///< The longest clearance in the last answer that had any.
 
   std::set<TxnId> ahead_;  ///< In line for the room that is to be free. Only its own thread uses it.
+  std::set<TxnId> bases_;  ///< The same, of restart points' bases, once nothing else is left.
   Instant review_at_ = Instant::max();
 
   std::map<TxnId, Instant> awaited_;  ///< Puts wait for these, or did when the store last asked.

@@ -16,8 +16,8 @@ namespace fs = std::filesystem;
 // one back costs the archive only a request or two.
 constexpr std::uint64_t small_version_bytes = 4 * MiB;
 constexpr std::size_t most_small_versions = 32;
-// One version may borrow from all of these, so evicting them would send its reads to the archive.
-constexpr std::size_t most_in_lineages = 4096;
+// Evicting a base or a restart point would send a restart to the archive. This many of each may stay.
+constexpr std::size_t most_needed = 4096;
 
 commit::NodeInventory read_testimony(const fs::path& file) {
   auto testimony = read_sealed<commit::NodeInventory>(file);
@@ -127,14 +127,15 @@ void OutcomeHandler::evict_small_versions() {
 
   std::vector<store::TxnUsage> held = node_.store.usage().txns;
   std::ranges::sort(held, std::greater(), &store::TxnUsage::age);
-  std::set<TxnId> surplus;
+  std::map<TxnId, bool> surplus;
   std::size_t plain = 0;
   std::size_t in_lineages = 0;
   for (const store::TxnUsage& txn : held) {
     const bool lineage = absent.erase(txn.txn) > 0;
     if (!txn.evictable || txn.kept || txn.staged_bytes > 0 || txn.shard_bytes >= small_version_bytes)
       continue;
-    if (lineage ? ++in_lineages > most_in_lineages : ++plain > most_small_versions) surplus.insert(txn.txn);
+    const std::size_t place = ++(lineage ? in_lineages : plain);
+    if (place > (lineage ? most_needed : most_small_versions)) surplus[txn.txn] = place <= most_needed;
   }
   guard_.set_surplus(std::move(surplus));
   lock.lock();
@@ -174,6 +175,7 @@ commit::NodeFacts OutcomeHandler::facts() {
                           commit::notes_to_check(testimonies_),
                           damage_.committed};
   facts.evicting = guard_.evicting();
+  facts.evicting.free_bytes = usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
   return facts;
 }
 
