@@ -107,6 +107,9 @@ These held:
 
 These were left:
 
+- **A node that alone waits for a look passes for a slow one.** The writer leaves it out after a second, and for 5 s writes narrower stripes, which on four nodes are
+  three copies. A version of 96 MiB on nodes of 59, 64, 64 and 64 MiB, with the archive 1.5 s away, was aborted 3 times of 3, and so it was in 0.4.0. Under heavy load the same
+  failed `test_looks_at_a_slow_archive_run_side_by_side` and 2 of 3 runs of its case; none of 18 failed as the load fell. The writer would have to be told why a shard waits.
 - **Denied versions are passed over 16 at a time,** at 5 s for each batch. A writer behind 60 of them waited 25 s. Asking about all at once
   would start hundreds of looks from each node in every outage.
 - **A shard does not move to another disk of its node** when its own must evict. With four disks of 8 or 16 MiB, the first checkpoints of an outage committed, but not all
