@@ -457,7 +457,7 @@ def copied_by_the_kernel() -> None:
 
 @first_alone
 def spliced() -> None:
-    os.splice(os.pipe()[0], create(), 9)
+    LIBC.splice(os.pipe()[0], None, create(), None, 9, 0)
 
 
 @first_alone
