@@ -111,7 +111,7 @@ Command exec_command() {
         "afresh without it [check]"},
        {"--deadline TIME", "Give up on a checkpoint if a rank has sent nothing of it for this long [1h]"},
        {"--take-over", "Claim the run even while another job is writing it"}},
-      {"mpirun cairn exec sim --match 'chk*.h5' --end close --restart '--from {name}' -- ./solver",
+      {"mpirun cairn exec sim --match 'chk*.h5' --end close --restart 'from={name}' -- ./solver",
        "mpirun cairn exec sim --match 'chk*' --end rename --restart 'amr.restart={name}' -- ./amr inputs"},
       exec};
 }
