@@ -50,13 +50,34 @@ void FrameReads::fill() {
     if (raw) hand_over(want, *raw);
     return raw != nullptr;
   });
-  std::ranges::sort(wants_, {}, [](const Want& want) { return std::pair(want.segment, want.offset); });
+  std::ranges::sort(wants_, {}, &Want::place);
   run();
 }
 
 void FrameReads::pour(const Sink& sink) {
   sink_ = &sink;
+  plan_gathering();
   run();
+}
+
+void FrameReads::plan_gathering() {
+  std::map<Want::Place, std::size_t> ends;
+  for (std::size_t i = 0; i < wants_.size(); ++i) ends[wants_[i].place()] = i + 1;
+  for (std::size_t first = 0, next = 0; first < wants_.size(); first = next) {
+    std::size_t bytes = 0;
+    for (std::size_t end = first + 1; next < end && bytes < setup_.window_bytes; ++next) {
+      end = std::max(end, ends[wants_[next].place()]);
+      bytes += wants_[next].size;
+    }
+    if (next == first + 1) continue;
+    // Pages that are never reached cost nothing.
+    if (gathered_.empty()) gathered_ = Buffer::allocate(setup_.window_bytes + limits::wide_frame_bytes);
+    const auto stretch = std::span(wants_).subspan(first, next - first);
+    for (std::byte* into = gathered_.data(); Want & want : stretch)
+      want.into = std::exchange(into, into + want.size);
+    std::ranges::sort(stretch, {}, &Want::place);
+    stretch_bytes_.push_back(bytes);
+  }
 }
 
 format::FrameRef FrameReads::frame_of(const Want& want) const {
@@ -173,7 +194,7 @@ void FrameReads::deliver(const Range& range, const Buffer& stored, bool remember
       if (!frame.raw) continue;
       if (remember) setup_.recent.insert(frame_of(frame.wants[0]), frame.raw);
       if (sink_ == nullptr) continue;
-      for (const Want& want : frame.wants) hand_over(want, *frame.raw);
+      for (const Want& want : frame.wants) pass_on(want, *frame.raw);
     }
   }
 }
@@ -193,12 +214,21 @@ std::shared_ptr<const Buffer> FrameReads::decode(ByteView frame, std::span<const
 void FrameReads::hand_over(const Want& want, ByteView raw) const {
   if (want.skip + want.size > raw.size())
     fail(Errc::corrupt, "an index entry points past the end of its frame");
-  if (sink_ != nullptr) return (*sink_)(&raw[want.skip], want.size);
+  if (sink_ != nullptr && want.into == nullptr) return (*sink_)(&raw[want.skip], want.size);
   if (want.scatter > 0) {
     const auto [cells, box_offset] = scatters_[want.scatter - 1];
     return cells->scatter(box_offset, raw.subspan(want.skip, want.size));
   }
   std::copy_n(&raw[want.skip], want.size, want.into);
+}
+
+void FrameReads::pass_on(const Want& want, ByteView raw) {
+  hand_over(want, raw);
+  if (want.into == nullptr) return;
+  gathered_bytes_ += want.size;
+  if (gathered_bytes_ < stretch_bytes_.front()) return;
+  stretch_bytes_.pop_front();
+  (*sink_)(gathered_.data(), std::exchange(gathered_bytes_, 0));
 }
 
 }  // namespace cairn::client

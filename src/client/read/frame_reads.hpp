@@ -40,6 +40,9 @@ class FrameReads {
  private:
   /// A part of one frame. There may be millions, so segments are named by number.
   struct Want {
+    using Place = std::pair<std::uint32_t, std::uint32_t>;
+    Place place() const { return {segment, offset}; }
+
     std::uint32_t segment, offset, length;
     std::uint32_t skip, size;
     std::uint32_t scatter;  ///< Its number, from 1. If 0, the bytes go to `into`.
@@ -55,6 +58,9 @@ class FrameReads {
     std::span<const Want> wants;
   };
 
+  /// A block in slabs comes back to each frame for each variable. Such stretches of a stream are read in the
+  /// order of their frames, and put together before the sink gets them.
+  void plan_gathering();
   format::FrameRef frame_of(const Want& want) const;
   bool is_small() const;
   /// The longest range that starts with the first of these wants.
@@ -65,6 +71,8 @@ class FrameReads {
   /// Null if the frame went straight to the one place that wants it.
   std::shared_ptr<const Buffer> decode(ByteView frame, std::span<const Want> wants) const;
   void hand_over(const Want& want, ByteView raw) const;
+  /// Hands over for the sink, which gets each gathered stretch once it is whole.
+  void pass_on(const Want& want, ByteView raw);
 
   const Setup setup_;
   const Sink* sink_ = nullptr;
@@ -73,6 +81,9 @@ class FrameReads {
   std::vector<Want> wants_;
   std::deque<CellMap> maps_;
   std::vector<Scatter> scatters_;
+  Buffer gathered_;
+  std::size_t gathered_bytes_ = 0;
+  std::deque<std::size_t> stretch_bytes_;  ///< Of each stretch that is yet to be gathered.
 };
 
 }  // namespace cairn::client
