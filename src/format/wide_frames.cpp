@@ -1,6 +1,7 @@
 #include "format/wide_frames.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "base/result.hpp"
 #include "format/codec/model/modelled.hpp"
@@ -12,6 +13,10 @@ using codec::Cube;
 
 /// The models of fewer bytes cost more than they save.
 constexpr std::size_t least_group_bytes = 16 * KiB;
+/// A reader of one variable fetches all those in its slabs, and more would each get too little of a frame.
+constexpr std::size_t most_slab_variables = 32;
+/// Each variable costs a search and a fit, however small it is. A long axis of smaller ones counts planes.
+constexpr std::size_t least_cells = 512;
 
 /// A block's floats as variables, planes, rows and columns, any of which may be too many for a Cube.
 struct Axes {
@@ -47,6 +52,9 @@ std::optional<Axes> axes_of(const Layout& layout) {
   }
   for (std::size_t axis = 3; !shape.empty(); shape.pop_back(), axis -= axis > 0)
     axes.extents[axis] *= shape.back();
+  if (auto& [variables, planes, rows, columns] = axes.extents;
+      variables > most_slab_variables && planes * rows * columns < least_cells)
+    planes *= std::exchange(variables, 1);
   return axes;
 }
 
@@ -100,6 +108,8 @@ std::optional<Cube> plan_group(const Layout& layout, std::uint64_t offset, std::
   if (!axes || frame_bytes < least_group_bytes) return std::nullopt;
   auto cube = cube_at(*axes, offset, std::clamp(group_bytes, frame_bytes, 1 * GiB));
   if (cube && (cube->variables == 1 || cube->interleaved != 0)) cube = cube_at(*axes, offset, frame_bytes);
+  if (cube && cube->bytes() > frame_bytes && cube->variables > most_slab_variables)
+    cube = cube_at(*axes, offset, std::max(frame_bytes, most_slab_variables * cube->cells() * cube->width));
   return cube && cube->bytes() >= least_group_bytes ? cube : std::nullopt;
 }
 
@@ -119,11 +129,13 @@ Buffer compress_wide(ByteView group, const WideFrame& frame, const FramePlan& na
   // Narrow frames are much cheaper to read, so the wide one must be a little smaller.
   const std::size_t to_beat = *size + *size / 128;
   const Buffer scratch = Buffer::allocate(narrow.frame_bytes);
+  FrameHint hint = narrow.hint;
+  hint.follows_noise = false;
   std::size_t narrow_size = 0;
   for (std::size_t part = 0; part < frame.parts; ++part) {
     for (ByteView rest = group.subspan(frame.offset_of(part), frame.part_bytes()); !rest.empty();) {
       const ByteView raw = rest.first(std::min(rest.size(), scratch.size()));
-      narrow_size += encoder.compress(raw, narrow.hint, Effort::best, scratch.span()).bytes.size();
+      narrow_size += encoder.compress(raw, hint, Effort::best, scratch.span()).bytes.size();
       if (narrow_size > to_beat) return body.slice(0, *size);
       rest = rest.subspan(raw.size());
     }

@@ -119,10 +119,20 @@ TEST(WideFrames, GroupsTakeAllVariablesThatFit) {
   EXPECT_EQ(group_of({64, 64, 64, 8}), (Group{1, 8, 4, 64, 64}));
   EXPECT_EQ(group_of({5, 1, 200, 300}), (Group{0, 5, 1, 200, 300}));
   EXPECT_EQ(group_of({100, 1024, 1024}, 1 * MiB), (Group{0, 1, 1, 128, 1024}));
-  EXPECT_EQ(group_of({1000, 4, 4, 40}), (Group{0, 250, 4, 4, 40}));
+  EXPECT_EQ(group_of({1000, 4, 4, 40}), (Group{0, 200, 4, 4, 40}));
   EXPECT_EQ(group_of({10, 10}), Group{});
   EXPECT_EQ(group_of({}), Group{});
   EXPECT_EQ(group_of({1ULL << 32, 1ULL << 32, 20, 20, 20}), Group{});
+}
+
+TEST(WideFrames, SlabsHaveFewVariables) {
+  using Group = std::vector<std::size_t>;
+  EXPECT_EQ(group_of({100, 20, 21, 22}), (Group{0, 25, 20, 21, 22}));
+  EXPECT_EQ(group_of({100, 2, 20, 20}), (Group{0, 100, 2, 20, 20}));
+}
+
+TEST(WideFrames, ManyTinyVariablesAreOne) {
+  EXPECT_EQ(group_of({7, 26, 2, 2, 10, 2, 2, 7}), (std::vector<std::size_t>{0, 1, 7280, 2, 7}));
 }
 
 TEST(WideFrames, OnlyRelatedVariablesAreCutIntoSlabs) {

@@ -197,6 +197,8 @@ class FormulaSearch {
     for (const auto& [operation, operand] : formula.steps) {
       if (operation == Operation::load && !within_reach(cube_, variable_, operand)) return;
     }
+    if (tries_left_ == 0) return;
+    --tries_left_;
     int saved = 0;
     with_isa(isa_, [&]() CAIRN_KERNEL {
       for (const Probes& batch : probes_) {
@@ -221,6 +223,8 @@ class FormulaSearch {
   const Isa isa_;
   std::array<Probes, batches> probes_{};
   int most_saved_ = 2 * batches * lanes;  ///< Less than two bits a cell may be chance.
+  /// With few distinct values, nearly every formula looks like a multiple.
+  std::size_t tries_left_ = 256 + cube_.cells() / 16;
   Formula best_;
 };
 
