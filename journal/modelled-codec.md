@@ -90,3 +90,28 @@ so no formula was exact any more. It now scales floats by a power of two and shi
 
 In single runs on a machine whose load was 250, a cell of Rayleigh-Taylor took 3.7 ms at the median from narrow frames, and 8.6 to 11.5 ms from those of `best`.
 With `best`, the benchmark reported a client memory of 31 to 38 MB, against 26 MB.
+
+## What a tester (a model) found
+
+It wrote random blocks and boxes of up to 8 dimensions and 300 variables through a running cluster, with NaN payloads, infinities, subnormals and
+random bits, and read them back whole and in parts. It read larger ones from the archive and on a base, with other rounding, flushing and traps. No byte
+was wrong, and the format needed no change. The faults were in the costs:
+
+| Input | Fault | Fix, and its gain by itself |
+|---|---|---|
+| Shape 7, 26, 2, 2, 10, 2, 2, 7: 800 kB with few distinct values | Taken for 7,280 variables of 28 cells, in which nearly every formula looked like a multiple. The version missed its deadline of 60 s | Many tiny variables count as planes of one: 0.03 s. A search also stops after 256 tries and one for each 16 cells, which changed no ratio of real data |
+| 100 variables of 20 x 21 x 22, one of them derived | `cairn get` fetched and decoded each slab for each variable: 2.3 s of CPU, against 0.01 s for narrow frames | A stream gathers such stretches in the order of their frames, and slabs have at most 32 variables. Together 0.04 s, and 0.5% fewer bytes |
+| 30 variables drawn from a table, one a copy | The slabs lost, and each variable's part of each became a narrow frame: 3.9% larger than the fast codec | What no wide frame takes is cut into whole frames afterwards |
+
+A slab is still compared with narrow frames of its own parts, which are shorter than those that it replaces. So a pattern that only the longer ones see could
+make it lose by more than 2%. No such input was found: extruded fields came out at a quarter to three fifths of the fast codec's size.
+
+On what the codec was not tuned to, single boxes gave these ratios. Reversing Rayleigh-Taylor's variables hides some relations, since a formula uses only earlier ones.
+
+| | As stored | Axes swapped | Variables last | Variables reversed | Rounded to float32 |
+|---|---|---|---|---|---|
+| Athena | 1.32 | 1.32 | 1.32 | 1.32 | 1.64 |
+| Rayleigh-Taylor | 2.15 | 2.15 | 2.15 | 1.84 | 3.10 |
+| Meep | 2.39 | 2.38 | 2.39 | 2.39 | 3.41 |
+
+Smooth random fields gain 4% over the fast codec in doubles and 9% in float32, and Gaussian noise 2% and 4%.

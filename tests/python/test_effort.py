@@ -54,6 +54,25 @@ def test_any_part_of_a_block_in_slabs_comes_back(best: cairn.Run) -> None:
     assert subprocess.check_output(["cairn", "get", best.name, "1", "u"]) == u.tobytes()
 
 
+@pytest.mark.parametrize("memory_bytes", [64 * MiB, 8 * MiB])
+def test_a_stream_does_not_fetch_slabs_for_each_variable(best: cairn.Run, memory_bytes: int) -> None:
+    u = np.random.default_rng(0).uniform(1, 2, (32, 16, 64, 64))
+    u[1::4] = 3 * u[::4]
+    save(best, u=u)
+    with cairn.connect(memory_bytes=memory_bytes) as store:
+        block = store.run(best.name).open(1)["u"]
+        before = bytes_received()
+        assert_same(block.read(np.s_[:], out=np.empty(u.shape, order="F")), u)
+        assert bytes_received() - before < u.nbytes * (1 if memory_bytes == 64 * MiB else 4)
+
+
+def test_slabs_that_lose_cost_nothing(run: cairn.Run) -> None:
+    draw = np.random.default_rng(0)
+    u = draw.choice(draw.normal(size=50).round(3), (30, 30, 30, 30))  # Only zstd sees that these are few.
+    u[1] = u[0]
+    assert stored_bytes(run, u, "best", 1) < 1.01 * stored_bytes(run, u, "fast", 2)
+
+
 def test_a_cell_costs_one_frame(best: cairn.Run) -> None:
     u = related(50, 48, 52)
     version = save(best, u=u)

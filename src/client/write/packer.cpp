@@ -97,15 +97,20 @@ std::size_t Packer::add_to_group(const Buffer& bytes) {
 void Packer::flush_group() {
   if (!group_) return;
   flush_waiting();
-  if (group_->filled < group_->cube.bytes()) {
-    // A source ended before its shape did, which fails the version.
-    for (std::size_t at = 0; at < group_->filled;)
-      at += add_narrow(group_->bytes.slice(at, group_->filled - at), at);
-  } else {
+  // It is short if a source ended before its shape did, which fails the version.
+  if (group_->filled == group_->cube.bytes()) {
     const auto frames = format::cut_group(group_->bytes, group_->cube, group_->frame_bytes);
     for (std::size_t at = 0; at < frames.size(); at += context_.crew.size())
       add_wide(
           std::span(frames).subspan(at, std::min<std::size_t>(context_.crew.size(), frames.size() - at)));
+  }
+  // The rest is cut as late as this so that it gets whole frames, and not one for each variable of each slab.
+  std::vector<Group::Part> taken = group_->parts;
+  std::ranges::sort(taken, {}, &Group::Part::offset);
+  taken.push_back({.offset = group_->filled});
+  for (std::size_t at = 0; const Group::Part& next : taken) {
+    while (at < next.offset) at += add_narrow(group_->bytes.slice(at, next.offset - at), at);
+    at += next.length;
   }
   flush_waiting();
   std::ranges::sort(group_->parts, {}, &Group::Part::offset);
@@ -114,25 +119,18 @@ void Packer::flush_group() {
 }
 
 void Packer::add_wide(std::span<const format::WideFrame> frames) {
+  if (wide_bytes() == 0) return;
   std::vector<Buffer> bodies(frames.size());
-  if (wide_bytes() > 0) {
-    const Instant began = Clock::now();
-    const auto worked = thread_cpu_time();
-    context_.crew.for_each(frames.size(), [&](std::size_t i, unsigned member) {
-      bodies[i] = format::compress_wide(group_->bytes, frames[i], plan_, encoders_[member]);
-    });
-    context_.effort_budget.modelled(Clock::now() - began, thread_cpu_time() - worked);
-  }
+  const Instant began = Clock::now();
+  const auto worked = thread_cpu_time();
+  context_.crew.for_each(frames.size(), [&](std::size_t i, unsigned member) {
+    bodies[i] = format::compress_wide(group_->bytes, frames[i], plan_, encoders_[member]);
+  });
+  context_.effort_budget.modelled(Clock::now() - began, thread_cpu_time() - worked);
   for (std::size_t i = 0; i < frames.size(); ++i) {
+    if (bodies[i].empty()) continue;
     const format::WideFrame& frame = frames[i];
     const std::uint32_t length = frame.part_bytes();
-    if (bodies[i].empty()) {
-      for (std::size_t part = 0; part < frame.parts; ++part) {
-        for (std::size_t at = frame.offset_of(part), end = at + length; at < end;)
-          at += add_narrow(group_->bytes.slice(at, end - at), at);
-      }
-      continue;
-    }
     const format::FrameBody body{format::Codec::modelled, static_cast<std::uint32_t>(frame.cube.bytes()),
                                  bodies[i]};
     const std::size_t number = admit(body);
@@ -143,6 +141,7 @@ void Packer::add_wide(std::span<const format::WideFrame> frames) {
 }
 
 void Packer::add_packed(const Piece& piece) {
+  flush_group();
   flush_waiting();
   const format::FrameBody body{piece.codec.value(), piece.raw_bytes, piece.bytes};
   keys_.extend(block_, admit(body), 0, piece.raw_bytes);
