@@ -71,7 +71,7 @@ The writer also runs the careful level until that has lost, so no frame is large
 | 2 MiB | 1.327 | 1.474 | 2.976 | 2.214 | 950 kB and 5 ms |
 
 I had expected to need 1 MiB. But 512 KiB keeps the gain on three data sets, and an evicted cell stays one request of at most 512 KiB. So that is the
-default, and `best` takes 2 MiB. The p99 of cell reads under load has not been measured.
+default, and `best` takes 2 MiB.
 
 Frames of consecutive bytes would have been simpler, but hold only three of Meep's twelve variables, and gave 2.03. Slabs needed no new kind of
 index entry: a variable's part of a frame is an extent with a skip, as for small blocks that share a frame. They are used only if a formula is found,
@@ -81,7 +81,7 @@ since whole variables compress better otherwise (1.474 against 1.466 on Dedalus)
 
 Time in which all of a writer's memory is on its way to the nodes earns three times as much for modelling. The wait at the end of a version earns only what exceeds
 100 ms, since a short one is round trips. A thread that lost its core while modelling pays for that 16 times over, since the core was not idle. The first two segments
-never wait for this codec. These constants were reasoned, and checked on a model of a link in the unit tests. They have not been measured on slow links.
+never wait for this codec. These constants were reasoned, and checked on a model of a link in the unit tests.
 
 ## The benchmark hid the gain
 
@@ -115,3 +115,17 @@ On what the codec was not tuned to, single boxes gave these ratios. Reversing Ra
 | Meep | 2.39 | 2.38 | 2.39 | 2.39 | 3.41 |
 
 Smooth random fields gain 4% over the fast codec in doubles and 9% in float32, and Gaussian noise 2% and 4%.
+
+## On slow links
+
+The same tester ran `bench/spool.sh FOLDER MESH fast blocking` on Rayleigh-Taylor: 16 nodes with capped links and two ranks, on a machine whose load was about 20.
+Each figure is one version of one run.
+
+| Each rank | Fast: stall, s | Default: stall, s | Its ratio | Over the time for the raw bytes once |
+|---|---|---|---|---|
+| 250 MB at 55 MB/s | 3.77, 3.94, 3.98 | 2.80, 2.77, 2.74 | 2.07 | 0.60 to 0.62, against 0.83 to 0.88 |
+| 500 MB at 55 MB/s, with readers | 7.46, 7.87 | 5.39, 5.90 | 2.12 | 0.59 and 0.65, against 0.82 and 0.87 |
+| 400 MB at 250 MB/s | 1.40, 1.39, 1.41 | 1.20, 1.48, 1.30 | 1.73 | 0.75 to 0.93, against 0.87 to 0.88 |
+
+So the aim of 0.58 is narrowly missed. On the faster links the mean is 5% shorter, but one version took 6% longer, for nearly three times the CPU. In the run with readers,
+a cell's p99 was 269 ms with the default and 315 ms with the fast codec, and 183 against 190 ms during a checkpoint: the queues on the links set it, and not the frame.

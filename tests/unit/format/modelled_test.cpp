@@ -144,7 +144,7 @@ TEST(WideFrames, OnlyRelatedVariablesAreCutIntoSlabs) {
 }
 
 TEST(WideFrames, WhatOtherCodecsDoBetterIsLeftToThem) {
-  const auto is_wide = [](samples::Block block) {
+  const auto is_wide = [](const samples::Block& block) {
     FrameEncoder encoder;
     return !compress_wide(bytes_of(block.bytes), {samples::cube_of(block)}, plan_frames(block.layout),
                           encoder)
