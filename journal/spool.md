@@ -20,7 +20,7 @@ also run on the sender's time.
 - **A put cannot know which commit follows.** Always using the fast codec would make a blocking commit 7% longer. So a Store goes by its last commits, and guesses
   "background" for the first if it has room. If that was wrong, the packer decodes what is spooled and compresses it again while the caller waits.
 - **The newest batch goes to the disk,** and only when memory runs low. It can still be sent from memory while it is being written. So a put waits for the
-  disk or the links, whichever is first, and a slow disk is never worse than none.
+  disk or the links, whichever is first, and slow writes are never worse than no disk.
 - **A host's ranks share the limit by locks on byte ranges of the folder.** A file of counts would outlive a crash, and could be shared between users only if all could write it.
 - **`begin` waits until the last version is sent, not for its outcome,** and only if that version is on the disk. One thread may act as several ranks, or finish versions out
   of order, and would then wait for itself. It waits after admission, or the other ranks' deadline would count it as absent.
@@ -63,6 +63,17 @@ Three more runs, with six clusters side by side. The host took 55, 28 and 3 s of
 
 Two costs remain. A wrong guess makes a first blocking version 3% longer, as what is sent before `commit` is called has the fast codec. And with 64 MiB and no disk, a second version
 blocks for 6.87 s where raw copies and the modelled codec take 4.9, since a put cannot model; it loses 7.4 s against about 8.5, as it needs 2.2 s less CPU.
+
+## What a tester (a model) found
+
+- **A commit's handle kept the put's encoders and buffers,** outside `memory_bytes`. A program that kept 200 handles, with 4 threads, grew by 3 MiB for each, to 638 MiB.
+  They are now freed when the commit is called, and it stays at 36 MiB.
+- **No other bytes** came from 36 random Stores (8 to 64 MiB, 1 to 4 threads, each effort, one or two writing threads). They mixed copies, streams, boxes with gaps and borrowed memory with aborts and
+  both commits, and overwrote the memory after each put. Exit and fork with a version on the disk, dropped handles, one thread as three ranks, and `ulimit -f` all saved the right bytes.
+- **A wrong guess on fast links:** with 512 MiB, 8 threads and nodes on the same busy host, a first blocking version took 0.22 to 0.45 s, and the second 0.24 to 0.41 (medians 0.35 and 0.32).
+  The packer decodes one frame at a time, which looked like the cause. Decoding on all threads gave 0.23 to 0.36 s (median 0.33), which is within the noise, so it was not kept.
+- From reading alone: a disk that reads more slowly than the links does delay a commit, since what is on it must come back. And a fork between the opening of the file and its
+  registration leaves it open in a child that never calls `exec`.
 
 ## Not done
 

@@ -249,6 +249,9 @@ void PutQueue::hand_over() {
 void PutQueue::close() {
   hand_over();
   spool_.close();
+  // A program may keep the commit's handle for as long as it runs.
+  encoders_.clear();
+  scratch_ = streamed_ = {};
 }
 
 Piece unpacked(Piece piece) {

@@ -66,7 +66,7 @@ class PutQueue {
   std::size_t open_bytes_ = 0;  ///< Borrowed ones too.
 
   std::vector<format::FrameEncoder> encoders_;  ///< One for each member of the crew.
-  const Buffer scratch_;
+  Buffer scratch_;
   format::FramePlan plan_;
   std::size_t block_frames_ = 0;
   bool last_shrank_ = false;
