@@ -4,14 +4,14 @@ set(CAIRN_UNIT_FILES 10 CACHE STRING "The most source files to compile as one un
 
 # CMake's own unity builds include by absolute path, so a compiler cache could not serve two checkouts.
 function(cairn_write_unit target folder number files)
-  set(unit ${CMAKE_BINARY_DIR}/units/${folder}/UnifiedSource-${target}-${number}.cpp)
+  set(unit ${CMAKE_BINARY_DIR}/units/${folder}/${target}-${number}.unit.cpp)
   set(text "")
   foreach(file IN LISTS files)
-    file(RELATIVE_PATH path ${CMAKE_BINARY_DIR}/units/${folder} ${PROJECT_SOURCE_DIR}/${file})
-    string(APPEND text "#include \"${path}\"  // NOLINT(bugprone-suspicious-include)\n")
+    string(APPEND text "#include \"${file}\"\n")
   endforeach()
   file(CONFIGURE OUTPUT ${unit} CONTENT "${text}" @ONLY)
   target_sources(${target} PRIVATE ${unit})
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR})
   set_source_files_properties(${files} PROPERTIES HEADER_FILE_ONLY ON)
 endfunction()
 

@@ -6,6 +6,8 @@ import shlex
 from dataclasses import dataclass
 from pathlib import Path
 
+from .cluster import ROOT
+
 
 @dataclass
 class Unit:
@@ -14,9 +16,9 @@ class Unit:
 
 
 def files_of(source: Path) -> list[Path]:
-    if not source.name.startswith("UnifiedSource"):
+    if not source.name.endswith(".unit.cpp"):
         return [source.resolve()]
-    return [(source.parent / name).resolve() for name in re.findall(r'#include "(.*)"', source.read_text())]
+    return [ROOT / name for name in re.findall(r'#include "(.*)"', source.read_text())]
 
 
 def units_of(build: Path) -> list[Unit]:
