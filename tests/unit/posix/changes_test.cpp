@@ -15,7 +15,7 @@ files::Write kept_write(std::uint32_t rank, std::uint64_t epoch, std::uint64_t o
 
 std::string read_back(const Changes& file, std::uint64_t offset, bool knows_all) {
   std::string bytes(8, '?');
-  bytes.resize(file.read_back(offset, std::as_writable_bytes(std::span(bytes)), 0, knows_all));
+  bytes.resize(file.read_back(offset, std::as_writable_bytes(std::span(bytes)), 0, knows_all).value());
   return bytes;
 }
 
