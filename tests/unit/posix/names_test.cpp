@@ -26,7 +26,8 @@ TEST(Names, APatternNamesFilesAndAllInsideItsFolders) {
 
 TEST(Names, OnlyPathsInsideTheWorkingFolderHaveNames) {
   const Names names(some_settings);
-  EXPECT_EQ(names.find(AT_FDCWD, "/no/such/home/out/../out//chk7/"), "out/chk7");
+  EXPECT_EQ(names.find(AT_FDCWD, "/dev/../no/such/home/./out//chk7/"), "out/chk7");
+  EXPECT_EQ(names.find(AT_FDCWD, "/no/such/home/out/../out/chk7"), std::nullopt) << "as for the kernel";
   EXPECT_EQ(names.find(AT_FDCWD, "/no/such/home/done"), "done");
   EXPECT_EQ(names.find(AT_FDCWD, "/no/such/home2/restart.1"), std::nullopt);
   EXPECT_EQ(checked_pattern("./out/chk*/", "--match"), "out/chk*");
