@@ -86,11 +86,12 @@ Agreement agree_in_cluster(const Run& run, const std::string& word, const files:
     // who only looks at the files must not take the run from its job, so that is left to the first save.
     const bool claims = team.take_over && (choice != Choice::newest || met.version);
     const bool chooses = claims && choice == Choice::restart_point;
-    const commit::query::Agenda agenda{.choice = chooses ? choice : Choice::none,
-                                       .goes_back = claims || team.ranks > 1,
-                                       .claims = claims,
-                                       .subject = fmt::format("{} after {}", planned, met.id),
-                                       .checked = met.version ? met.version->id() : 0};
+    const commit::query::Agenda agenda{
+        .choice = chooses ? choice : Choice::none,
+        .goes_back = claims || team.ranks > 1,
+        .claims = claims,
+        .subject = fmt::format("{} after {}", planned, met.id),
+        .checked = met.version ? std::optional(met.version->id()) : std::nullopt};
     auto second = attempt([&] {
       return client::meet(run, team, agenda, request.deadline, plan.ok() ? Status{} : plan.failure());
     });

@@ -65,9 +65,9 @@ struct NextStep {
 /// The save or restore that a claim is made for. It fences nobody if that will be refused.
 struct Purpose {
   std::optional<VersionId> base;
-  /// The restart point that a restore has checked, or 0 for none. If it is another by now, the claim is
+  /// The restart point that a restore has checked, which may be none. If it is another by now, the claim is
   /// Aborted.
-  std::optional<VersionId> checked;
+  std::optional<std::optional<VersionId>> checked;
 };
 
 /// A coordinator's term and clock, as someone last heard them.

@@ -30,7 +30,7 @@ struct Agenda {
   bool goes_back = false;        ///< It aborts the job's unfinished versions, and its ID becomes the ticket.
   bool claims = false;           ///< It gives the run to the job, which must go back too.
   std::string subject;           ///< Whatever else they must agree on.
-  std::optional<VersionId> checked;  ///< See Purpose.
+  std::optional<std::optional<VersionId>> checked;  ///< See Purpose.
 
   bool operator==(const Agenda&) const = default;
 };

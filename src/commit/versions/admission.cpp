@@ -54,8 +54,9 @@ Status check_purpose(const Ledger& ledger, const OpenVersions& versions, const R
   if (claim.restarts) {
     auto point = attempt([&] { return Lookups{ledger}.newest(claim.run, true); });
     if (!point.ok()) return point.failure();
-    const VersionId version = point.value() == TxnId::none ? 0 : ledger.at(point.value()).version;
-    if (!purpose || purpose->checked.value_or(version) == version) return {};
+    std::optional<VersionId> version;
+    if (point.value() != TxnId::none) version = ledger.at(point.value()).version;
+    if (!purpose || !purpose->checked || *purpose->checked == version) return {};
     return failure(Errc::aborted, "run {} has another restart point by now", quote(claim.run));
   }
   if (purpose) {

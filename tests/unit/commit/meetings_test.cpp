@@ -190,6 +190,23 @@ class ThreeRanks : public testing::Test, public MeetingJob {
   }
 };
 
+TEST_F(ThreeRanks, ThatFoundNoRestartPointDoNotTakeVersionZeroForNone) {
+  Report first = finished(writer_of(400, 0));
+  first.run = "other";
+  report(0, first);
+  settle();
+  token = "rival";
+  for (const std::uint32_t rank : {0, 1, 2}) {
+    query::Meet mine = question(rank, to_restart);
+    mine.run = "other";
+    mine.take_over = true;
+    mine.agenda.checked.emplace();
+    enter(mine);
+  }
+  wait(1s);
+  EXPECT_THAT(got(0), HasSubstr("another restart point"));
+}
+
 TEST_F(ThreeRanks, WaitForTheLastAndGetWhatIsTheRestartPointThen) {
   enter(0);
   enter(2);
