@@ -218,6 +218,20 @@ void write_on_bases(const Run& run) {
   second.report();
 }
 
+// The last variable follows from the others.
+void write_modelled(const Run& run) {
+  constexpr std::size_t edge = 16;
+  std::vector<double> values = field<double>(edge);
+  const std::size_t cells = values.size();
+  for (std::size_t at = 0; at < cells; ++at) values.push_back(std::sqrt(values[at]));
+  for (std::size_t at = 0; at < cells; ++at) values.push_back(values[at] / values[cells + at]);
+  Draft draft(run, 1);
+  draft.put("state", values, {3, edge, edge, edge});
+  draft.commit();
+  run.persist(1);
+  draft.report();
+}
+
 // Enough for a volume of the log, and for bundles in the catalog.
 void write_many(const Run& run) {
   for (VersionId id = 1; id <= archive::volume_entries; ++id) {
@@ -246,6 +260,7 @@ void act(const std::string& action) {
   write_many(store.run("many"));
   write_blocks(store.run("blocks"));
   write_on_bases(store.run("bases"));
+  write_modelled(Store::connect({.effort = StoreOptions::Effort::best}).run("modelled"));
 }
 
 }  // namespace

@@ -54,9 +54,9 @@ def fill(cluster: Cluster) -> None:
     cluster.run("persist", "files", 1)
     cluster.run("credential", "issue", "plots", "--access", "read", "--prefix", "b",
                 "--output", cluster.dir / "plots.toml")
-    wait_for("pruned versions to leave the archive", lambda: len(os.listdir(archive / "data")) < 12)
+    wait_for("pruned versions to leave the archive", lambda: len(os.listdir(archive / "data")) < 13)
     add_a_written_file_and_a_fork(cluster)
-    assert codecs_in(archive) == {0, 1, 2} and list(archive.glob("log/volumes/*"))
+    assert codecs_in(archive) == {0, 1, 2, 3} and list(archive.glob("log/volumes/*"))
 
     unmounted = archive.rename(cluster.dir / "unmounted")
     written = cluster.run("write-unpersisted", program="format_sample")
