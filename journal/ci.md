@@ -80,3 +80,8 @@ No wait can rule out a pause within the step, and allowing for one would excuse 
 
 | Commit | Command | Minutes | Core-seconds | Verdict | Cause of each failure |
 |---|---|---|---|---|---|
+| 28e45a4 | `.ci/run`, beside other builds and tests at a load of 60 to 380 | 36 | 43,500 | Failed | One by chance, of 4,029 system tests: see below. Five always: a module's name in mypy, findings of clang-tidy, two unit tests that expected the log's format 2, a flag in an example of `exec --help`, and Open MPI's own use of zlib in `exec.sh` |
+
+`Base.InheritsReplacesAndErasesWithoutStoringAgain` found its version not buffered, under TSan. The runs of earlier tests on that file's cluster count as active for an hour, and
+their 560 MiB asked for more room ahead than it has. So a base left the buffer as soon as it was persisted, and a slow test saw that. The cause is inferred from those sizes, as the nodes' logs were gone.
+That cluster now makes no room ahead, as at 0.4.0. A tester (a model) judged the test as strict.

@@ -78,3 +78,17 @@ blocks for 6.87 s where raw copies and the modelled codec take 4.9, since a put 
 ## Not done
 
 What the background does to a real solver's collectives has not been measured. `cairn exec` still waits for each commit.
+
+## The blocking stall, against 0.4.0
+
+0.4.0 and 94efb6e, which has the spool and the modelled codec, ran `cairn bench` in turn on 32 EPYC cores: 16 nodes in memory, uncapped links, TLS, no wrong byte.
+The host withheld 240 to 420 s of CPU from each run, so only large differences count. Median stalls of three runs, in seconds:
+
+| | 0.4.0 | 94efb6e |
+|---|---|---|
+| 4 GB of random bytes, 32 ranks | 3.19, 1.53, 1.24 | 1.33, 1.23, 1.19 |
+| 2 GB of mesh, 4 ranks | 1.05, 0.78, 0.69 | 0.68, 0.77, 0.88 |
+| 2 GB of mesh, 32 ranks, a full buffer | 0.69, 0.63, 0.65 | 0.56, 0.53, 0.59 |
+| A cell read during that, p99 | 0.090, 0.056, 0.065 | 0.099, 0.058, 0.062 |
+
+The ratio stayed at 1.48, so with links that keep up, the writers did not choose the modelled codec. The third row's gain is [room ahead](nothing-unseen.md).
