@@ -16,6 +16,18 @@ bool is_same_call(const files::Write& a, const files::Write& b) {
          a.extent.offset == b.extent.offset;
 }
 
+bool has_call(std::span<const files::Write> writes, const files::Write& call) {
+  return std::ranges::any_of(writes, [&](const files::Write& write) { return is_same_call(write, call); });
+}
+
+[[noreturn]] void fail_unshared(std::string_view name, std::uint64_t offset, const files::Write& write) {
+  fail(Errc::refused,
+       "the read of {} at byte {} covers bytes that rank {} has written, and has not shared yet; put a "
+       "barrier "
+       "of all ranks between the write and the read, or read collectively",
+       quote(name), offset, write.extent.rank);
+}
+
 void check_truncation(const SizeChange& cut, std::span<const SizeChange> same_epoch, std::string_view name) {
   for (const SizeChange& other : same_epoch) {
     if (other.rank == cut.rank || (other.truncates ? other.size == cut.size : other.size <= cut.size))
@@ -63,8 +75,7 @@ void Changes::hear(files::Write write) {
   for (const Reading& reading : readings) {
     if (write.epoch > reading.epoch || !write.extent.touches(reading.range)) continue;
     // Where all ranks write the same, this one's own call stands for the others.
-    const auto repeats = [&](const files::Write& mine) { return is_same_call(mine, write); };
-    if (std::ranges::any_of(std::span(own).subspan(told), repeats)) break;
+    if (has_call(std::span(own).subspan(told), write)) break;
     fail(Errc::refused,
          "this rank read {} at byte {} while rank {} was changing it; put a barrier of all ranks between the "
          "write and the read",
@@ -113,6 +124,39 @@ std::optional<std::size_t> Changes::read_back(std::uint64_t offset, ByteSpan int
     std::memcpy(&into[part.range.offset - offset], &kept[part.skip], part.range.size);
   }
   return into.size();
+}
+
+// Where all ranks write the same, a slower one may read past its metadata into what it has yet to write. To
+// refuse that would depend on timing, so it gets the bytes of the rank that is furthest ahead.
+std::size_t Changes::catch_up(std::uint64_t offset, ByteSpan into, std::size_t count,
+                              const std::vector<Writes>& posted) const {
+  const auto mine = std::span(own).subspan(told);
+  const auto is_new = [&](const files::Write& write) { return !has_call(mine, write); };
+  const auto ahead = std::ranges::max_element(
+      posted, {}, [&](const Writes& writes) { return std::ranges::count_if(writes, is_new); });
+  if (ahead == posted.end()) return count;
+  for (const Writes& writes : posted) {
+    for (const files::Write& write : writes) {
+      if (is_new(write) && !has_call(*ahead, write)) fail_unshared(name, offset, write);
+    }
+  }
+  std::vector<files::Extent> extents;
+  extents.reserve(ahead->size());
+  for (const files::Write& write : *ahead) extents.push_back(write.extent);
+  for (const files::Part& part : files::locate(extents, {offset, into.size()})) {
+    const files::Write& write = (*ahead)[part.extent];
+    if (!is_new(write)) continue;
+    const auto competes = [&](const files::Write& other) {
+      return other.extent.touches(part.range) && !has_call(*ahead, other);
+    };
+    if (part.skip + part.range.size > write.kept.size() || std::ranges::any_of(mine, competes))
+      fail_unshared(name, offset, write);
+    const std::size_t at = part.range.offset - offset;
+    if (at > count) std::ranges::fill(into.subspan(count, at - count), std::byte{0});
+    std::memcpy(&into[at], &write.kept[part.skip], part.range.size);
+    count = std::max<std::size_t>(count, at + part.range.size);
+  }
+  return count;
 }
 
 std::vector<SizeChange> Changes::size_changes() const {

@@ -3,10 +3,14 @@
 
 #include "base/file.hpp"
 #include "client/tree/written.hpp"
+#include "posix/stubs.hpp"
 
 namespace cairn::posix {
 
 using Writes = std::vector<files::Write>;
+
+/// HDF5 reads this far past its metadata.
+constexpr std::uint64_t head_bytes = 512;
 
 /// A truncation, or how far one rank's writes reached between two of those in one epoch.
 struct SizeChange {
@@ -28,6 +32,7 @@ struct Changes {
     std::uint64_t epoch = 0;
   };
 
+  FileId id = 0;
   std::string name;      ///< For messages.
   bool changed = false;  ///< By this rank, or by one that has told it.
   bool deleted = false;
@@ -54,6 +59,10 @@ struct Changes {
   /// Throws Refused otherwise, or if bytes were not kept. Empty if it would need some of the `old_bytes`.
   std::optional<std::size_t> read_back(std::uint64_t offset, ByteSpan into, std::uint64_t size,
                                        bool knows_all) const;
+  /// Adds what other ranks have `posted` to the `count` bytes that read_back gave, and returns the new count.
+  /// Throws Refused if those bytes, or their order, are not known.
+  std::size_t catch_up(std::uint64_t offset, ByteSpan into, std::size_t count,
+                       const std::vector<Writes>& posted) const;
 
   std::vector<SizeChange> size_changes() const;
 };

@@ -18,12 +18,15 @@ struct News {
 
 }  // namespace
 
-Draft::Draft(std::uint32_t rank, std::function<Transaction()> begin)
-    : begin_(std::move(begin)), log_(rank, put()) {}
+Draft::Draft(std::uint32_t rank, Unshared& unshared, std::function<Transaction()> begin)
+    : unshared_(unshared), begin_(std::move(begin)), log_(rank, put()) {}
 
 Changes& Draft::of(FileId file, const std::string& name) {
   const auto [place, is_new] = files_.try_emplace(file);
-  if (is_new) place->second.name = name;
+  if (is_new) {
+    place->second.id = file;
+    place->second.name = name;
+  }
   return place->second;
 }
 
@@ -41,6 +44,11 @@ std::uint64_t Draft::most_kept_call_bytes() const {
   return kept_bytes_ < most_kept_bytes / 2 ? 64 * KiB : 8 * KiB;
 }
 
+void Draft::add(Changes& file, files::Write write) {
+  if (file.shared) unshared_.note(file.id, write);
+  files::fold(file.own, std::move(write));
+}
+
 void Draft::write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint64_t epoch, std::size_t keep,
                   bool appends) {
   const auto logged = [&](ByteView part) {
@@ -52,15 +60,15 @@ void Draft::write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint
     files::Write head = logged(bytes.first(keep));
     head.kept = text_of(bytes.first(keep));
     kept_bytes_ += keep + sizeof head;
-    files::fold(file.own, std::move(head));
+    add(file, std::move(head));
     offset += keep;
     bytes = bytes.subspan(keep);
   }
-  if (!bytes.empty()) files::fold(file.own, logged(bytes));
+  if (!bytes.empty()) add(file, logged(bytes));
 }
 
 void Draft::truncate(Changes& file, std::uint64_t size, std::uint64_t epoch) {
-  files::fold(file.own, log_.truncate(size, epoch));
+  add(file, log_.truncate(size, epoch));
 }
 
 bool Draft::has_news() const {

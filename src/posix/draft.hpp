@@ -3,14 +3,14 @@
 
 #include "posix/changes.hpp"
 #include "posix/mpi.hpp"
-#include "posix/stubs.hpp"
+#include "posix/unshared.hpp"
 
 namespace cairn::posix {
 
 class Draft {
  public:
   /// `begin` is called at the first need.
-  Draft(std::uint32_t rank, std::function<Transaction()> begin);
+  Draft(std::uint32_t rank, Unshared& unshared, std::function<Transaction()> begin);
   Draft(const Draft&) = delete;
   Draft& operator=(const Draft&) = delete;
 
@@ -39,6 +39,9 @@ class Draft {
   void abort(std::string_view reason);
 
  private:
+  void add(Changes& file, files::Write write);
+
+  Unshared& unshared_;
   std::function<Transaction()> begin_;
   std::optional<Transaction> transaction_;
   files::Log log_;

@@ -49,6 +49,7 @@ Job::Job(const Settings& settings, const Names& names, const Mpi& mpi)
       me{mpi.rank(), mpi.ranks(), mpi.broadcast("exec-" + random_token(8)), 0, settings.take_over},
       run(Store::connect({.config = settings.config, .timeout = settings.timeout}).run(settings.run)),
       stubs(names, settings.run, me.job),
+      unshared(stubs, me.rank, me.ranks),
       committed(run) {
   const std::optional<Version> version = claim_run(*this);
   if (me.rank == 0) {
@@ -85,7 +86,7 @@ void Job::publish_sizes() const {
 }
 
 void Job::start_draft() {
-  draft.emplace(me.rank, [this] {
+  draft.emplace(me.rank, unshared, [this] {
     return run.begin_next(me, {.deadline = settings.deadline, .step = step + 1, .history = settings.history});
   });
 }

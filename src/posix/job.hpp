@@ -55,6 +55,7 @@ struct Job {
   const Participant me;
   const Run run;
   Stubs stubs;
+  Unshared unshared;
   Committed committed;
   std::optional<Draft> draft;  ///< Never empty.
   std::int64_t step = 0;       ///< Of the last version.

@@ -63,6 +63,7 @@ void meet(Job& job) {
 
   if (looks != 0) look_for_bypass(job);
   if (has_news != 0) job.draft->share(job.mpi);
+  job.unshared.start_afresh();
   // A rank that writes nothing must begin too, or the version would wait for it.
   if (has_changes != 0) job.draft->transaction();
   if (ended == 0) return;

@@ -12,8 +12,6 @@ namespace cairn::posix {
 namespace {
 
 constexpr std::array<std::byte, 1> one_zero{};
-/// HDF5 reads this far past its metadata.
-constexpr std::uint64_t head_bytes = 512;
 
 int failing_with(int code) {
   errno = code;
@@ -196,6 +194,7 @@ ssize_t OpenFile::read(ByteSpan into, std::optional<off_t> offset) {
     const auto given = file.read_back(at, into, size(), knows_all);
     if (!given) job_.committed.fail_partial_change(id_, name_);
     count = *given;
+    if (!knows_all) count = file.catch_up(at, into, count, job_.unshared.of_others(id_, {at, into.size()}));
     if (is_shared) file.readings.push_back({{at, into.size()}, job_.epoch});
   }
   if (!offset) position_ += count;
@@ -243,6 +242,7 @@ int OpenFile::extend(off_t offset, off_t length) {
 
 void OpenFile::close() {
   publish_size();
+  job_.unshared.post();
   // The commit checks this too, but the version may be half of a checkpoint, and the job may not live so
   // long.
   if (writing_ && !for_all_) {

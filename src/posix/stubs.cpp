@@ -72,11 +72,15 @@ bool Stubs::has(Mark mark, FileId file) const {
   return false;
 }
 
+std::string Stubs::folder_of_posts(FileId file, std::uint64_t meetings) const {
+  return fmt::format("{}/mark-{}-{}-posts-{}", private_folder(), commits_, file, meetings);
+}
+
 void Stubs::forget_marks(bool removes) {
   const std::string old = fmt::format("mark-{}-", commits_++);
   if (!removes) return;
   for (const auto& entry : std::filesystem::directory_iterator(private_folder())) {
-    if (entry.path().filename().native().starts_with(old)) std::filesystem::remove(entry);
+    if (entry.path().filename().native().starts_with(old)) std::filesystem::remove_all(entry);
   }
 }
 

@@ -42,7 +42,9 @@ class Stubs {
   /// Whether this call was the first to set it.
   bool set(Mark mark, FileId file) const;
   bool has(Mark mark, FileId file) const;
-  /// All ranks call it after a commit, and one `removes` the old marks.
+  /// For what ranks post about a file after so many meetings.
+  std::string folder_of_posts(FileId file, std::uint64_t meetings) const;
+  /// All ranks call it after a commit, and one `removes` the old marks and posts.
   void forget_marks(bool removes);
 
  private:

@@ -88,6 +88,11 @@ def test_h5py_on_two_hosts(two_hosts: Site) -> None:
     check_restart(two_hosts, ONE_FILE, [sys.executable, PROGRAMS / "fields.py"], "chk1.h5")
 
 
+def test_a_read_gets_what_another_host_has_written(two_hosts: Site) -> None:
+    program = [sys.executable, PROGRAMS / "calls.py", "small_read_by_a_send"]
+    assert "was given b'abcc'" in two_hosts.exec(2, ONE_FILE, *program, succeeds=False)
+
+
 def test_folders_on_two_hosts(two_hosts: Site, tmp_path: Path) -> None:
     check_restart(two_hosts, FOLDERS, [build(tmp_path, "openmpi", "folders.cpp", "-std=c++17")], "chk1")
 

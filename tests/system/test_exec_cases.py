@@ -35,9 +35,10 @@ def refusal(site: Site, case: str, flags: Sequence[str] = BY_MARKER) -> str:
     ("numbers_are_used_again", 4), ("many_small_datasets", 1), ("other_ends", 2), ("through_a_link", 1),
     ("by_threads", 1), ("appends_in_turn", 1), ("size_after_a_gather", 1), ("end_is_only_read", 2),
     ("size_before_a_collective_write", 1), ("in_order", 1), ("back_from_a_link", 1), ("scanned", 1),
-    ("written_over", 3)])
+    ("written_over", 3), ("read_after_a_collective_write", 1), ("slower_rank_reads_ahead", 1),
+    ("nothing_is_posted", 1)])
 def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: str, versions: int) -> None:
-    if case in ("size_before_a_collective_write", "in_order"):
+    if case in ("size_before_a_collective_write", "in_order", "read_after_a_collective_write"):
         site.env = {"OMPI_MCA_io": "romio321"}
     plain = Site(site.cluster, site.run, tmp_path / "plain", env=site.env)
     plain.launch(2, *CASES, case)
@@ -54,6 +55,9 @@ def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: st
     ("unshared_for_another", "rank 1: pread: another rank or process has written to \"chk\""),
     ("unshared_in_mpi", "rank 1: pread: another rank may have written byte 0"),
     ("stale_in_mpi", "this rank read \"chk\" at byte 0 while rank 0 was changing it"),
+    *[(case, "rank 0: pread: the read of \"chk\" at byte 0 covers bytes that rank 1 has written, and has "
+             "not shared yet; put a barrier")
+      for case in ("large_read_by_a_gather", "large_read_by_a_send", "read_of_two_writes")],
     ("atomic_mode", "MPI_File_set_atomicity: "),
     ("mapped", "mmap: this call cannot work on \"chk\""),
     ("sent", "sendfile: this call cannot work on \"chk\""),
@@ -95,6 +99,13 @@ def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: st
 def test_a_refusal_says_why_and_saves_nothing(site: Site, case: str, words: str) -> None:
     flags = BY_CLOSE if case in ("file_for_each_rank", "second_file") else BY_MARKER
     assert words in refusal(site, case, flags)
+    assert site.saved() == []
+
+
+@pytest.mark.parametrize("order", ["gather", "send", "receive", "split"])
+def test_a_read_gets_a_small_write_that_came_before(site: Site, order: str) -> None:
+    output = site.exec(2, BY_MARKER, *CASES, f"small_read_by_a_{order}", succeeds=False)
+    assert "was given b'abcc'" in output and "while rank 1 was changing it" in output, output
     assert site.saved() == []
 
 

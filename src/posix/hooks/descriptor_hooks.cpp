@@ -23,6 +23,11 @@ int on_stub(const char* name, int descriptor, const Call& call) {
   return call(stub);
 }
 
+int sync_file(const char* name, int descriptor) {
+  with_job(name, [](Job& job) { job.unshared.post(); });
+  return on_stub(name, descriptor, [](int stub) { return stub < 0 ? -1 : 0; });
+}
+
 /// `call` makes the copy.
 template <class Call>
 int copy_descriptor(const char* name, int descriptor, const Call& call) {
@@ -141,11 +146,8 @@ WITH_OFFSETS()
 WITH_OFFSETS(64)
 
 // Only the commit makes a checkpoint durable.
-#define SYNC(name)                                                                                       \
-  HOOK(int, name, int fd) {                                                                              \
-    return is_checkpoint_descriptor(fd) ? on_stub(#name, fd, [](int stub) { return stub < 0 ? -1 : 0; }) \
-                                        : REAL(name)(fd);                                                \
-  }
+#define SYNC(name) \
+  HOOK(int, name, int fd) { return is_checkpoint_descriptor(fd) ? sync_file(#name, fd) : REAL(name)(fd); }
 SYNC(fsync)
 SYNC(fdatasync)
 

@@ -18,6 +18,7 @@ using MpiFile = void*;
 struct FileUse {
   bool for_all = false;
   bool writes = false;
+  bool reads = false;
   Word group = 0;  ///< If it writes: a communicator of the ranks that have opened it.
 };
 
@@ -91,7 +92,7 @@ int initialise(const Call& call) {
 
 /// Another rank may look at a stub's size as soon as it hears from this one. A meeting may hold the lock
 /// while it waits for this very message, but it has published all.
-void before_signal(const char* name) {
+void publish_sizes(const char* name) {
   while (has_unpublished_sizes && !Inside::now() && job_runs()) {
     if (const std::unique_lock lock(job_mutex(), std::try_to_lock); lock)
       return with_job(name, [](Job& job) { job.publish_sizes(); });
@@ -99,11 +100,28 @@ void before_signal(const char* name) {
   }
 }
 
+bool has_writes_to_post() { return has_unposted_writes && !Inside::now() && job_runs(); }
+
+/// It may also read what this one has written to a shared file.
+void before_signal(const char* name) try {
+  publish_sizes(name);
+  if (!has_writes_to_post()) return;
+  const Inside inside;
+  current_job().unshared.post();
+} catch (const std::exception& error) {
+  stop(name, error.what());
+}
+
 /// For a call that no rank leaves before all have come.
 template <class Call>
 int meet_after(const char* name, Word communicator, const Call& call) {
   const Outermost outermost;
-  before_signal(name);
+  // A meeting shares the writes, which spares the file system.
+  if (outermost && has_writes_to_post() && is_of_all(name, communicator)) {
+    publish_sizes(name);
+  } else {
+    before_signal(name);
+  }
   if (!outermost || !started_mpi || !job_runs()) return call();
   const int code = call();
   if (code == 0 && is_of_all(name, communicator)) hold_meeting(name);
@@ -160,7 +178,7 @@ int open_mpi_file(FileOpen real, Word communicator, const char* path, Word mode,
   if (!name || !with_job(call, [&](Job& job) { return job.names.matches(*name); }))
     return real(communicator, path, mode, info, file);
 
-  FileUse use{is_of_all(call, communicator), (mode & mode_read_only) == 0};
+  FileUse use{is_of_all(call, communicator), (mode & mode_read_only) == 0, (mode & mode_write_only) == 0};
   const auto [plain_path, hints] = with_job(call, [&](Job& job) {
     if (use.writes && !use.for_all && job.settings.end == End::close) {
       fail(Errc::refused,
@@ -171,8 +189,7 @@ int open_mpi_file(FileOpen real, Word communicator, const char* path, Word mode,
     return std::pair(job.mpi.abi().plain_prefix + std::string(without_prefix(path)),
                      use.writes ? job.mpi.with_independent_hints(info) : info);
   });
-  const MpiCall about{
-      .opens = true, .opens_for_all = use.for_all, .opens_write_only = (mode & mode_write_only) != 0};
+  const MpiCall about{.opens = true, .opens_for_all = use.for_all, .opens_write_only = !use.reads};
   const auto open = [&, path = plain_path.c_str(), hints = hints] {
     return real(communicator, path, mode, hints, file);
   };
@@ -205,7 +222,11 @@ int write_file(const char* name, MpiFile file, int count, Word type, bool collec
   if (!use) return call();
   const bool orders = collective && use->for_all;
   if (orders) check_thread(name);
-  if (collective) wait_for_group(name, *use);
+  if (orders && use->writes && use->reads) {
+    hold_meeting(name);
+  } else if (collective) {
+    wait_for_group(name, *use);
+  }
   const std::uint64_t bytes = with_job(name, [&](Job& job) {
     if (orders) ++job.epoch;
     return job.mpi.bytes_in(count, type);
@@ -337,15 +358,18 @@ int finalise(const Call& call) {
   FILE_TRANSFERS(P, _at, (MpiFile file, Word at, void* cells, int count, Word type, void* status), file, at, \
                  cells, count, type, status)
 
-// None of these has over twelve arguments. The words that a caller has not given are passed on, and never
+// None of these has over thirteen arguments. The words that a caller has not given are passed on, and never
 // used.
-#define SIGNAL_AS(name)                                                                                   \
+#define SIGNAL_AS(name, when)                                                                             \
   HOOK(int, name, Word a, Word b, Word c, Word d, Word e, Word f, Word g, Word h, Word i, Word j, Word k, \
-       Word l) {                                                                                          \
-    before_signal(#name);                                                                                 \
-    return NEXT(name)(a, b, c, d, e, f, g, h, i, j, k, l);                                                \
+       Word l, Word m) {                                                                                  \
+    if (when) before_signal(#name);                                                                       \
+    return NEXT(name)(a, b, c, d, e, f, g, h, i, j, k, l, m);                                             \
   }
-#define SIGNAL(name) SIGNAL_AS(MPI_##name) SIGNAL_AS(PMPI_##name)
+#define SIGNAL(name) SIGNAL_AS(MPI_##name, true) SIGNAL_AS(PMPI_##name, true)
+// These seldom order ranks, so only a shared file pays for them. A receive ends a synchronous send.
+#define RARE_SIGNAL(name) \
+  SIGNAL_AS(MPI_##name, has_unposted_writes) SIGNAL_AS(PMPI_##name, has_unposted_writes)
 
 // Fortran's bindings call the names with a P.
 MPI_HOOKS()
@@ -377,5 +401,71 @@ SIGNAL(Ibarrier)
 SIGNAL(Ibcast)
 SIGNAL(Iallreduce)
 SIGNAL(Win_fence)
+RARE_SIGNAL(Ibsend)
+RARE_SIGNAL(Irsend)
+RARE_SIGNAL(Alltoallw)
+RARE_SIGNAL(Reduce_scatter_block)
+RARE_SIGNAL(Igather)
+RARE_SIGNAL(Igatherv)
+RARE_SIGNAL(Iscatter)
+RARE_SIGNAL(Iscatterv)
+RARE_SIGNAL(Iallgather)
+RARE_SIGNAL(Iallgatherv)
+RARE_SIGNAL(Ialltoall)
+RARE_SIGNAL(Ialltoallv)
+RARE_SIGNAL(Ialltoallw)
+RARE_SIGNAL(Ireduce)
+RARE_SIGNAL(Ireduce_scatter)
+RARE_SIGNAL(Ireduce_scatter_block)
+RARE_SIGNAL(Iscan)
+RARE_SIGNAL(Iexscan)
+RARE_SIGNAL(Neighbor_allgather)
+RARE_SIGNAL(Neighbor_allgatherv)
+RARE_SIGNAL(Neighbor_alltoall)
+RARE_SIGNAL(Neighbor_alltoallv)
+RARE_SIGNAL(Neighbor_alltoallw)
+RARE_SIGNAL(Ineighbor_allgather)
+RARE_SIGNAL(Ineighbor_allgatherv)
+RARE_SIGNAL(Ineighbor_alltoall)
+RARE_SIGNAL(Ineighbor_alltoallv)
+RARE_SIGNAL(Ineighbor_alltoallw)
+RARE_SIGNAL(Comm_dup)
+RARE_SIGNAL(Comm_dup_with_info)
+RARE_SIGNAL(Comm_idup)
+RARE_SIGNAL(Comm_split)
+RARE_SIGNAL(Comm_split_type)
+RARE_SIGNAL(Comm_create)
+RARE_SIGNAL(Comm_create_group)
+RARE_SIGNAL(Cart_create)
+RARE_SIGNAL(Cart_sub)
+RARE_SIGNAL(Graph_create)
+RARE_SIGNAL(Dist_graph_create)
+RARE_SIGNAL(Dist_graph_create_adjacent)
+RARE_SIGNAL(Intercomm_create)
+RARE_SIGNAL(Intercomm_merge)
+RARE_SIGNAL(Win_create)
+RARE_SIGNAL(Win_create_dynamic)
+RARE_SIGNAL(Win_allocate)
+RARE_SIGNAL(Win_allocate_shared)
+RARE_SIGNAL(Win_free)
+RARE_SIGNAL(Win_post)
+RARE_SIGNAL(Win_complete)
+RARE_SIGNAL(Win_unlock)
+RARE_SIGNAL(Win_unlock_all)
+RARE_SIGNAL(Win_sync)
+RARE_SIGNAL(Put)
+RARE_SIGNAL(Rput)
+RARE_SIGNAL(Accumulate)
+RARE_SIGNAL(Raccumulate)
+RARE_SIGNAL(Get_accumulate)
+RARE_SIGNAL(Rget_accumulate)
+RARE_SIGNAL(Fetch_and_op)
+RARE_SIGNAL(Compare_and_swap)
+RARE_SIGNAL(Recv)
+RARE_SIGNAL(Irecv)
+RARE_SIGNAL(Mrecv)
+RARE_SIGNAL(Imrecv)
+RARE_SIGNAL(Mprobe)
+RARE_SIGNAL(Improbe)
 
 }  // namespace cairn::posix

@@ -12,6 +12,7 @@ import sys
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import mpi4py
@@ -173,6 +174,46 @@ def shared_reads() -> None:
     if WORLD.rank == 0:
         with open("chk", "r+b") as alone:
             alone.write(alone.read()[::-1])
+    end()
+
+
+@case
+def read_after_a_collective_write() -> None:
+    file, data = open_together(), bytearray(4)
+    file.Write_at(2 * WORLD.rank, b"ab")
+    file.Write_at_all(9 + WORLD.rank, b"x")
+    file.Read_at(0, data)
+    assert data == b"abab"
+    file.Close()
+    end()
+
+
+@case
+def slower_rank_reads_ahead() -> None:
+    """As in HDF5, both write the same, and a read of metadata goes on into that."""
+    file, data = open_together(), bytearray(12)
+    file.Write_at(0, b"meta")
+    with in_turn():
+        file.Read_at(0, data)
+        file.Write_at(8, b"same" * 999)
+    assert WORLD.rank == 0 or data == b"meta\0\0\0\0same"
+    file.Close()
+    end()
+
+
+@case
+def nothing_is_posted() -> None:
+    """A file that is only written, or whose writes are collective, leaves no ranges in the folder."""
+    file = open_together(mode=MPI.MODE_WRONLY)
+    file.Write_at(WORLD.rank, b"x")
+    WORLD.allgather(None)
+    file.Close()
+    file = open_together("chk.both")
+    for at in (0, 2):
+        file.Write_at_all(at + WORLD.rank, b"x")
+    WORLD.Barrier()
+    assert not subprocess.check_output(["find", "-name", "*-posts-*"])
+    file.Close()
     end()
 
 
@@ -431,6 +472,42 @@ def stale_in_mpi() -> None:
         file.Write_at(0, b"new") if WORLD.rank == 0 else file.Read_at(0, bytearray(3))
     file.Close()
     end()
+
+
+def read_past_own_bytes(order: Callable[[], object], at: int = 2, size: int = 2) -> None:
+    """Rank 0 reads its own two bytes, and what rank 1 has written before `order`."""
+    file, data = open_together(), bytearray(at + size)
+    for text in (b"xx", b"c" * size):
+        WORLD.Barrier()
+        file.Write_at(0, b"ab") if WORLD.rank == 0 else file.Write_at(at, text)
+        order()
+    if WORLD.rank == 0:
+        file.Read_at(0, data)
+        got(bytes(data))
+    file.Close()
+    end()
+
+
+def by_a_gather() -> None:
+    WORLD.allgather(None)
+
+
+def by_a_send() -> None:
+    WORLD.recv(source=1) if WORLD.rank == 0 else WORLD.send(None, dest=0)
+
+
+def by_a_receive() -> None:
+    WORLD.Ssend(b"x", dest=1) if WORLD.rank == 0 else WORLD.Recv(bytearray(1), source=0)
+
+
+def by_a_split() -> None:
+    WORLD.Split().Free()
+
+
+for order in by_a_gather, by_a_send, by_a_receive, by_a_split:
+    CASES[f"small_read_{order.__name__}"] = partial(read_past_own_bytes, order)
+    CASES[f"large_read_{order.__name__}"] = partial(read_past_own_bytes, order, size=LARGE)
+CASES["read_of_two_writes"] = partial(read_past_own_bytes, by_a_send, at=1)
 
 
 @case
