@@ -34,7 +34,25 @@ The prototype gave zeros, and found out at the commit. Only the file system can 
 | **A mark for each file that a second rank joins** | Chosen for plain files. A file with one writer costs nothing |
 
 Marks would refuse all of parallel HDF5, so a file that all ranks open through MPI has another rule. Ranks share their small writes at each meeting, a collective read begins with one, and
-any other read must start in bytes that the rank knows. What is left is a read that covers a change made since the last meeting. MPI allows the old bytes there, and the next meeting stops the job.
+any other read must start in bytes that the rank knows.
+
+That left a read that starts in known bytes and covers a change made since the last meeting. It got the old bytes, even after a message from the writer, and only the next meeting stopped the job.
+
+| Option | Against it |
+|---|---|
+| A mark for each rank that writes in an epoch | It would refuse HDF5, whose ranks read metadata while others write cells |
+| More collective calls as meetings | It leaves sends open. Chosen only for collective writes to a file that is open for both, which had a barrier anyway |
+| Byte-range locks on the stub | As above |
+| The reader asks the writers | Each rank needs a thread and a port |
+| Post the ranges before each signal, and refuse a read of them | Where all ranks write the same, a slower one reads past its metadata into what it has yet to write. Its refusal would depend on timing |
+| **Post the ranges and the first 512 bytes of each write** | Chosen. The reader gets those bytes, and is refused at once if it needs more, or if two writes compete |
+
+A post is a file of its own that appears by a rename, since NFS may show half of an append. The next meeting still stops a reader that has not made the same write, as only that does not depend on timing.
+
+A file that is opened only for writing posts nothing. One that is open for both must post even if nobody reads, since the writer cannot know. With 2 ranks on ext4 at a load of 100, a checkpoint of 64 writes
+of 4 KiB, each followed by a gather, took 53 ms (32 to 64 in 5 runs) in place of 20 (14 to 34). With collective writes it took 32 (19 to 37) in place of 24 (22 to 31). A reader opens each post since the last meeting once.
+
+Equal calls still stand for each other. So if ranks write A, B and A again to one place, with only messages between, a read may get B. The commit refuses those writes.
 
 ## The end
 
@@ -91,5 +109,3 @@ Each case was read out of the code, and then staged against a run without Cairn.
 
 Writing over a committed file was refused, and marked its version unfit, though Fortran and MPI-IO do that whenever a name is used again. Leaving the version fit was no way out, as a wrong
 `--end` looks the same at the first write. So the write is allowed, and the refusal comes only if an old byte is left or read: at the close for one rank's file, else at the commit.
-
-Still open: the read that starts in known bytes. A mark for each rank that writes in an epoch would refuse HDF5, whose ranks read metadata while others write cells.
