@@ -58,6 +58,16 @@ marked it incomplete, so that the later launch could not save. The staging folde
 
 Ranks that share a folder divide its files, so this is two more looks at each file, not at each file by each rank. A lone restore has no such gap: it is like one that began later.
 
+**A restore that was called off could still mark the folder.** One rank saw the change and took the staging folder away. A later one, whose own files were unchanged,
+made it anew, waited out the deadline and exited 6, and the next `save` was refused. The test had killed just that rank.
+
+| Option | Verdict |
+|---|---|
+| Every rank compares all files | Ranks times files, and a new name may have gone again |
+| Take the mark away at the deadline if a rank never came | The late rank still waits that long, with the folder marked |
+| Rename the staging folder, with its failure, to the record's name | A waiting rank takes that name for success. A true record may hold a failure too, from a rank that gave up during the last step |
+| **Leave a notice under a name of its own, then take the staging folder away** | Chosen. A rank looks for it after it has made or joined the staging folder, so it cannot miss it. The name begins as a record's does: `save` leaves it out, and the last rank or a later restore removes it |
+
 **A take-over could fence the owner and then be refused.** If the owner committed during the checks, the second meeting took the run, and only then was the new version
 checked against the folder. The claim now names the version that was checked, and takes nothing if the restart point is another. The ranks then begin again, until the deadline.
 So a job that commits faster than a folder can be checked is taken over only by a version's ID. Taking the run all the same after some rounds would have kept the wrong answer.

@@ -18,6 +18,8 @@ struct Meeting {
 
   std::string staging_name() const { return std::string(staging_prefix) + name; }
   std::string record_name() const { return std::string(record_prefix) + name; }
+  /// Tells late ranks that the restore was called off. It is passed over and removed as a record is.
+  std::string notice_name() const { return record_name() + "-called-off"; }
 };
 
 /// For ranks with no coordinator, whose meeting's name an earlier restore may have had. Returns once all have

@@ -45,6 +45,28 @@ Folder staging_of(Meeting& meeting) {
   return meeting.target.below(meeting.staging_name());
 }
 
+// The outcome is settled, so nothing here may fail the restore.
+void leave(Meeting& meeting, const std::string& name, Millis grace) {
+  if (!meeting.ranks) return;
+  (void)attempt([&] {
+    Folder record = meeting.target.below(name);
+    record.make_folder(fmt::format("left/{}", meeting.rank));
+    if (fresh_names(record, "left").size() == meeting.ranks && record.make_folder("removing"))
+      return remove_record(meeting.target, name);
+    poll_for(grace, [&] { return !fresh_status(meeting.target, name); });
+  });
+}
+
+/// The notice is there before the staging folder goes, so a rank that has made that anew is sure to see it.
+void end_if_called_off(Meeting& meeting) {
+  const std::string notice = meeting.notice_name();
+  const Status why = fresh_status(meeting.target, notice) ? read_failure(meeting.target, notice) : Status{};
+  if (why.ok()) return;
+  (void)attempt([&] { discard(meeting.target, meeting.staging_name()); });  // Another rank may have.
+  leave(meeting, notice, 0ms);
+  raise(why);
+}
+
 /// Whether the record came before the pulse had stood still for the deadline. `begun` says that the staging
 /// folder has been there.
 bool await_record(Meeting& meeting, bool begun) {
@@ -55,6 +77,7 @@ bool await_record(Meeting& meeting, bool begun) {
     const bool there = fresh_status(meeting.target, staging).has_value();
     complete = !there && meeting.target.status(meeting.record_name());
     if (complete) return true;
+    end_if_called_off(meeting);
     if (std::exchange(begun, there) && !there) {
       fail(Errc::refused, "another restore has taken the folder over, or {} was removed",
            meeting.target.show(staging));
@@ -63,19 +86,6 @@ bool await_record(Meeting& meeting, bool begun) {
     return stillness.of(meeting.target, staging) > meeting.deadline;
   });
   return complete;
-}
-
-// The target is complete, so nothing here may fail the restore.
-void leave(Meeting& meeting) {
-  if (!meeting.ranks) return;
-  const std::string name = meeting.record_name();
-  (void)attempt([&] {
-    Folder record = meeting.target.below(name);
-    record.make_folder(fmt::format("left/{}", meeting.rank));
-    if (fresh_names(record, "left").size() == meeting.ranks && record.make_folder("removing"))
-      return remove_record(meeting.target, name);
-    poll_for(leaving_grace, [&] { return !fresh_status(meeting.target, name); });
-  });
 }
 
 }  // namespace
@@ -89,6 +99,12 @@ TempTree::TempTree(Meeting meeting, std::uint32_t shares)
 void TempTree::check_or_call_off(const Duties& duties) {
   const auto checked = attempt(duties.check);
   if (checked.ok()) return;
+  (void)attempt([&] {
+    target_.make_folder(meeting_.notice_name());
+    Folder notice = target_.below(meeting_.notice_name());
+    notice.make_folder("left");
+    leave_failure(notice, checked.failure());
+  });
   leave_failure(own_, checked.failure());
   (void)attempt([&] { discard(target_, name_); });  // Another rank may have.
   raise(checked.failure());
@@ -152,6 +168,7 @@ std::string TempTree::unfinished_work() {
 }
 
 void TempTree::take_part(const Duties& duties) {
+  end_if_called_off(meeting_);
   try {
     // A rank that was held up until its restore had failed must not end a later one.
     require_unbroken(own_);
@@ -165,6 +182,7 @@ void TempTree::take_part(const Duties& duties) {
     finish_if_last(duties);
     if (!await_record(meeting_, true)) fail_at_deadline(meeting_.deadline, unfinished_work());
   } catch (...) {
+    end_if_called_off(meeting_);
     leave_failure(own_, current_failure());
     // The first failure is the cause of the rest.
     const Status first = read_failure(own_);
@@ -173,13 +191,13 @@ void TempTree::take_part(const Duties& duties) {
     fail(why.code, "{}\n{} is incomplete, and holds {} until a restore succeeds", why.message,
          target_.show(""), name_);
   }
-  leave(meeting_);
+  leave(meeting_, meeting_.record_name(), leaving_grace);
 }
 
 void await_restore(Meeting meeting) {
   if (!await_record(meeting, false))
     fail_at_deadline(meeting.deadline, "the restore by this host's first rank");
-  leave(meeting);
+  leave(meeting, meeting.record_name(), leaving_grace);
 }
 
 }  // namespace cairn::files

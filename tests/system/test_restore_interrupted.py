@@ -178,12 +178,37 @@ def test_ranks_that_wake_after_their_meeting_leave_what_came_since(shared: Clust
         write(target, {"a": b"new", "b": b"new"} if since == "work" else {"c": b"new"})
     before = describe(target, exactly=False)
     assert resume(ranks[0]).code == REFUSED and "has changed since" in ranks[0].err
-    assert describe(target, exactly=False) == before
+    after = describe(target, exactly=False)
+    if per == "job":  # The other rank has yet to be told.
+        after = {path: content for path, content in after.items() if "-called-off" not in path}
+    assert after == before
     assert since != "half a restore" or resume(later).code == 0
-    if per == "job" and since != "new names":
-        assert resume(ranks[1]).code == REFUSED and not markers(target)
+    if per == "job":
+        assert resume(ranks[1]).code == REFUSED and not list(target.glob(".cairn-*"))
     else:
         ranks[1].kill()
+
+
+@pytest.mark.parametrize("changed, sees", [("a", 0), ("b", 1), ("c", 0)])
+@pytest.mark.parametrize("other_at", [MET, FILLED])
+def test_a_rank_whose_files_are_unchanged_is_called_off_too(shared: Cluster, run: str, tmp_path: Path,
+                                                            changed: str, sees: int, other_at: str) -> None:
+    save_versions(shared, run, tmp_path)
+    target = write(tmp_path / "target", {"a": b"old", "b": b"old"})
+    first = restorer(shared, sees, run, 1, target, "--extra", "move", env=stopping(MET))
+    other = restorer(shared, 1 - sees, run, 1, target, "--extra", "move",
+                     env=stopping(other_at) | hasty(tmp_path))
+    for rank in first, other:
+        await_stop(rank)
+    write(target, {changed: b"new"})
+    assert resume(first).code == REFUSED
+    cairn(shared, "save", f"{run}-later", 1, target)
+    hasten(tmp_path)
+    assert resume(other).code == REFUSED and "has changed since" in other.err
+    files = {"a": b"old", "b": b"old", changed: b"new"}
+    assert sorted(os.listdir(target)) == [entry["key"] for entry in shared.json("ls", f"{run}-later", 1)]
+    assert {file.name: file.read_bytes() for file in target.iterdir()} == files
+    cairn(shared, "save", f"{run}-later", 2, target)
 
 
 def test_of_two_restores_at_once_the_earlier_fails_in_all_ranks(shared: Cluster, run: str,
