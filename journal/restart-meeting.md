@@ -91,3 +91,14 @@ Now a meeting aborts all its job's unfinished versions, and a command gets the j
 - A pool's worker that restarted a rank earlier, and gets it back, aborts the save. It [looks like a replaced process](bugs/pool-keeps-an-old-restart.md).
 - Two live launches under one token and attempt can keep drawing until their deadline, or take each other's places. Either way they get one version or a refusal.
 - A refusal is kept only in memory. A rank that loses it in a failover waits out its deadline, and is told that the others did not come.
+
+## A second tester, on the first one's fixes
+
+A tester (a model) read those fixes and staged its doubts. Two were incomplete:
+
+- A meeting for no version had been let through while the catalog awaits the archive, so that a restore by ID works. With `--take-over` it then claimed the run, in a catalog
+  that was not yet compared, and failed afterwards. A meeting that claims now waits.
+- The check that no newer version has come covered `restart` but not `newest`. A take-over of the newest fenced the owner for a stale version, so that neither job could go on.
+  The same check now serves both.
+
+The check also took version 0 for "none" at first.

@@ -109,6 +109,18 @@ def test_a_version_is_restored_by_its_id_meanwhile(cluster: Cluster, tmp_path: P
     assert {(tmp_path / name / "data").read_bytes() for name in ("one", "two")} == {content("r", 1, KiB)}
 
 
+def test_a_take_over_that_fails_meanwhile_fences_nobody(cluster: Cluster, tmp_path: Path) -> None:
+    put(cluster, "owned", 1, KiB, "--job", "owner")
+    cluster.run("persist", "owned", 1)
+    cluster.kill(*NODES)
+    start_without_archive(cluster, tmp_path)
+    flags = "--take-over", "--timeout", "3s", "--deadline", "5s"
+    for rank in restorers(cluster, "owned", 1, tmp_path / "two", *flags):
+        assert rank.finish(None).code in (UNAVAILABLE, REFUSED)
+    (tmp_path / "away").rename(tmp_path / "archive")
+    put(cluster, "owned", 2, KiB, "--job", "owner")
+
+
 def test_restarts_in_turn_do_not_wait_for_the_archive(cluster: Cluster, tmp_path: Path) -> None:
     (tmp_path / "archive").rename(tmp_path / "away")
     for node in NODES:

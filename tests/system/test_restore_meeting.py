@@ -199,11 +199,12 @@ def test_ranks_without_a_cluster_take_the_version_of_the_first(shared: Cluster, 
 
 @pytest.mark.parametrize("ranks", [1, 2])
 @pytest.mark.parametrize("fits", [True, False])
+@pytest.mark.parametrize("word", ["restart", "newest"])
 def test_a_take_over_checks_what_was_committed_during_its_checks(shared: Cluster, run: str, tmp_path: Path,
-                                                                 ranks: int, fits: bool) -> None:
+                                                                 ranks: int, fits: bool, word: str) -> None:
     cairn(shared, "save", run, 1, write(tmp_path / "1", {"a": b"1", "b": b"1"}), "--job", "owner")
     target = write(tmp_path / "target", {"a": b"0"})
-    restore = "restore", run, "restart", target, "--take-over", "--ranks", ranks, "--job", "heir", "--rank"
+    restore = "restore", run, word, target, "--take-over", "--ranks", ranks, "--job", "heir", "--rank"
     others = [spawn(shared, *restore, rank) for rank in range(1, ranks)]
     held = spawn(shared, *restore, 0, env=preloading("bad_renames") | {"STOP_AT_ACCESS": "."})
     wait_for("its check", lambda: is_stopped(held.process.pid))

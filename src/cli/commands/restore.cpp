@@ -85,19 +85,20 @@ Agreement agree_in_cluster(const Run& run, const std::string& word, const files:
     // A job that finds no restart point starts afresh, and so goes back and takes the run all the same. One
     // who only looks at the files must not take the run from its job, so that is left to the first save.
     const bool claims = team.take_over && (choice != Choice::newest || met.version);
+    const bool checks = claims && choice != Choice::none;
     const bool chooses = claims && choice == Choice::restart_point;
-    const commit::query::Agenda agenda{
-        .choice = chooses ? choice : Choice::none,
-        .goes_back = claims || team.ranks > 1,
-        .claims = claims,
-        .subject = fmt::format("{} after {}", planned, met.id),
-        .checked = met.version ? std::optional(met.version->id()) : std::nullopt};
+    commit::query::Agenda agenda{.choice = chooses ? choice : Choice::none,
+                                 .goes_back = claims || team.ranks > 1,
+                                 .claims = claims,
+                                 .subject = fmt::format("{} after {}", planned, met.id)};
+    if (checks) agenda.checked.emplace(met.version ? std::optional(met.version->id()) : std::nullopt);
     auto second = attempt([&] {
       return client::meet(run, team, agenda, request.deadline, plan.ok() ? Status{} : plan.failure());
     });
     // The owner has committed since. Another job is not fenced until that version has been checked too.
-    if (chooses && plan.ok() &&
-        (second.ok() ? identity_of(second.value().version) != planned : second.code() == Errc::aborted))
+    if (checks && plan.ok() &&
+        (second.ok() ? chooses && identity_of(second.value().version) != planned
+                     : second.code() == Errc::aborted))
       continue;
     const client::Met& agreed = second.value();
     if (!plan.value()) fail_no_version(run);

@@ -26,7 +26,7 @@ bool meets_for_no_version(const Query& query) {
 }  // namespace
 
 bool awaits_archive(const Query& query) {
-  if (meets_for_no_version(query)) return false;
+  if (meets_for_no_version(query)) return std::get<query::Meet>(query).agenda.claims;
   return std::visit(
       []<class Question>(const Question&) {
         return asks_for_newest<Question> ||

@@ -65,8 +65,8 @@ struct NextStep {
 /// The save or restore that a claim is made for. It fences nobody if that will be refused.
 struct Purpose {
   std::optional<VersionId> base;
-  /// The restart point that a restore has checked, which may be none. If it is another by now, the claim is
-  /// Aborted.
+  /// The restart point or newest version that a restore has checked, which may be none. If it is another by
+  /// now, the claim is Aborted.
   std::optional<std::optional<VersionId>> checked;
 };
 

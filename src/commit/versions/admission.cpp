@@ -51,13 +51,15 @@ Status check_base_is_fit(const Ledger& ledger, const std::string& run, std::opti
 /// For a claim. A writer has passed these checks by the time that it claims.
 Status check_purpose(const Ledger& ledger, const OpenVersions& versions, const Report& claim) {
   const auto& purpose = claim.purpose;
-  if (claim.restarts) {
-    auto point = attempt([&] { return Lookups{ledger}.newest(claim.run, true); });
+  const bool has_checked = purpose && purpose->checked;
+  if (claim.restarts || has_checked) {
+    auto point = attempt([&] { return Lookups{ledger}.newest(claim.run, claim.restarts); });
     if (!point.ok()) return point.failure();
     std::optional<VersionId> version;
     if (point.value() != TxnId::none) version = ledger.at(point.value()).version;
-    if (!purpose || !purpose->checked || *purpose->checked == version) return {};
-    return failure(Errc::aborted, "run {} has another restart point by now", quote(claim.run));
+    if (has_checked && *purpose->checked != version)
+      return failure(Errc::aborted, "run {} has another restart point by now", quote(claim.run));
+    if (claim.restarts) return {};
   }
   if (purpose) {
     if (Status refusal = check_can_open(ledger, versions, claim.run, purpose->base); !refusal.ok())
