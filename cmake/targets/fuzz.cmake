@@ -23,9 +23,9 @@ if(CAIRN_FUZZ)
   endforeach()
 endif()
 
-# Never built: this only gives `make lint` the flags for the fuzzers and for the models that are in C++.
+# Never built: this only gives `make lint` the flags for the fuzzers, the models in C++ and the Arm check.
 if(CAIRN_TESTS)
-  file(GLOB sources CONFIGURE_DEPENDS tests/fuzz/*.cpp model/*.cpp)
+  file(GLOB sources CONFIGURE_DEPENDS tests/fuzz/*.cpp model/*.cpp tests/frames/stand_ins.cpp)
   add_library(checkers_for_lint OBJECT EXCLUDE_FROM_ALL ${sources})
   target_include_directories(checkers_for_lint PRIVATE tests)
   target_link_libraries(checkers_for_lint PRIVATE cairn_node)
