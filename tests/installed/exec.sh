@@ -12,6 +12,9 @@ make_traps
 exported "$(cc -print-file-name=libz.so.1)" | grep -vwFf - traps.c >some_traps.c
 run_exec_job "$PREFIX/bin/cairn" -rdynamic some_traps.c
 
-echo "== It defines only names of the C library and of MPI"
+echo "== It defines only names of the C library and of MPI, and its copies only private ones"
 mapfile -t hosts < <(ldd view | grep -oE '/[^ ]*/lib(c|mpi)\.so[^ ]*')
 if exported "$PREFIX/lib/cairn/exec/libcairn-exec.so" | comm -23 - <(exported "${hosts[@]}") | grep .; then exit 1; fi
+if exported "$PREFIX"/lib/cairn/exec/cairn-* | comm -23 - <(exported "${hosts[@]}") | grep -vE "^(cairn_|$of_cpp)"; then
+  exit 1
+fi

@@ -44,8 +44,6 @@ END
 
 echo "== None of them asks the loader for a name that a program could have"
 mapfile -t runtimes < <(ldd "$PREFIX/lib/libcairn.so" | grep -o '/[^ ]*' | grep -v /cairn-)
-# It shares a C++ program's memory and exceptions.
-of_cpp='_Zn[wa]|_Zd[la]|_ZSt9terminatev|__cxa_|__gxx_personality|__dynamic_cast|_Z\w*10__cxxabiv1'
 if nm -D --undefined-only --without-symbol-versions "$PREFIX/lib/libcairn.so" site/cairn/_native.*.so \
   "$PREFIX"/lib/cairn/*/* site/cairn/_native.libs/* "$build"/{,portable/}lib/{libcairn.so,_native.so} |
   awk 'NF == 2 { print $2 }' | sort -u |

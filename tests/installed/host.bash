@@ -1,6 +1,10 @@
 # shellcheck shell=bash
 # For tests of a host program that has every symbol of every library that Cairn uses. Each of those aborts.
 
+# The library shares a C++ program's memory and exceptions.
+# shellcheck disable=SC2034
+of_cpp='_Zn[wa]|_Zd[la]|_ZSt9terminatev|__cxa_|__gxx_personality|__dynamic_cast|_Z\w*10__cxxabiv1'
+
 exported() { nm -D --defined-only --without-symbol-versions "$@" | awk 'NF == 3 && $2 != "A" { print $3 }' | sort -u; }
 
 # Writes traps.c, and a folder `traps` with a library of the same under the name of each real one.
