@@ -82,13 +82,17 @@ int main(int count, char** words) {
     write_samples<float>(words[1]);
     write_samples<double>(words[1]);
   }
+  // Listing comes first, since a path's own growth can be inexact.
+  std::vector<std::filesystem::path> files;
+  for (const auto& entry : std::filesystem::directory_iterator(words[1])) {
+    if (entry.path().extension() == ".bin") files.push_back(entry.path());
+  }
   std::feclearexcept(FE_ALL_EXCEPT);
   int checked = 0;
   for (const bool spoilt : {false, true}) {
     if (spoilt) spoil_arithmetic();
-    for (const auto& entry : std::filesystem::directory_iterator(words[1])) {
-      if (entry.path().extension() != ".bin") continue;
-      check_sample(entry.path());
+    for (const std::filesystem::path& file : files) {
+      check_sample(file);
       ++checked;
     }
   }
