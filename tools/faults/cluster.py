@@ -115,11 +115,11 @@ class Cluster:
     open: ClassVar[set["Cluster"]] = set()
 
     def __init__(self, folder: Path):
-        Cluster.open.add(self)
         self.dir = folder
         self.env = {**os.environ, "CAIRN_CONFIG": str(folder / "client.toml")}
         self.commands: list[Command] = []
         self.started: dict[str, subprocess.Popen[bytes]] = {}
+        Cluster.open.add(self)  # Last, since a signal's handler may look at any moment.
 
     def spawn(self, *args: object, program: str = "cairn") -> Command:
         """Starts a command, which close kills if it still runs."""
