@@ -87,6 +87,7 @@ TEST_F(Room, IsMadeAheadOnlyOfWhatIsClearedAndNotSpared) {
   EXPECT_EQ(store.usage().used_bytes, MiB);
   EXPECT_TRUE(store.make_room(384 * KiB, all, {TxnId{1}}).empty());
   std::vector<std::size_t> left;
+  left.reserve(all.size());
   for (const TxnId txn : all) left.push_back(store.inventory(txn).size());
   EXPECT_EQ(left, (std::vector<std::size_t>{2, 0, 1, 2}));
 }
