@@ -94,12 +94,15 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
     // Many shards wait at once, and each moment counts only once.
     if (const Instant::duration waited = result.value().room_wait; waited > 0ms)
       room_wait_ += std::min(waited, flight->last_synced - std::exchange(waited_until_, flight->last_synced));
+  } else if (shard.failure.code == Errc::aborted) {
+    // The verdict names the cause, and gets its time to come however long the shard had waited for room.
+    if (!std::exchange(flight->dropped, true)) flight->last_synced = Clock::now();
   } else if (shard.failure.code == Errc::corrupt && !format::is_unchanged(shard.record)) {
     if (failure_.ok()) failure_ = {Errc::invalid, "borrowed memory was changed before the commit had ended"};
   } else if (shard.failure.code == Errc::invalid) {
     // The node has other bytes under this name. Left out, it would still be counted as holding the shard.
     if (failure_.ok()) failure_ = shard.failure;
-  } else if (shard.failure.code != Errc::aborted) {
+  } else {
     links_.suspect(shard.node);
   }
   settle_if_ready(flight);

@@ -55,6 +55,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
     Instant began;
     Instant last_synced;
     bool over = false;
+    bool dropped = false;  ///< A node has heard that the version is aborted.
   };
   using FlightPtr = std::shared_ptr<Flight>;
 
