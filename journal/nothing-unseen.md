@@ -119,3 +119,20 @@ These were left:
 The fault harness once failed in a rolling restart, which looked like this rule's doing. It was not: two of two further runs failed the same way
 with no version persisted, and so nothing to evict. `cairn wait` waits for the commit of an open version that may lack shards, the buffer was
 full, and the harness kept rejecting uploads.
+
+## Two holes that were left
+
+**A look outlived its need.** The case of the slow listings still lost packs in 6 of 10 runs under load, and not through its listings. When version 2
+committed, version 1 stopped being the restart point, and the nodes' pending question about room ahead started a look at it, though no room was needed any more.
+Under load that look took a second, so it counted for ten. The packs were deleted in that time, and a put evicted the version with no new look.
+
+No look can be atomic with the eviction, but nothing is gained by keeping one that no node is using. The options:
+
+| Option | Cost |
+|---|---|
+| Start no look unless room is really wanted | Ends this case only. A look for room ahead would still clear the next put, seconds later |
+| Look again and again, back to back, while nodes evict | Five times the requests, and a shorter window only within one checkpoint |
+| **A look lapses once no node has asked for a second,** and a node forgets its answers when its evictions pause | A put that needs more than the room ahead waits for one look, as it would have a little later anyway |
+
+**An index in cold storage passed for a look.** It was meant to keep a buffer from filling with versions that cannot be looked at. But a version whose reads
+are denied already stays, goes to the end of the line, and is named in status. This one is now treated the same, which removed the exception.

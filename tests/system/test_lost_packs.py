@@ -223,6 +223,26 @@ def test_a_far_heir_is_looked_at_before_its_pruned_base_is_evicted(cluster: Clus
     assert same
 
 
+def test_an_index_in_cold_storage_clears_nothing(cluster: Cluster) -> None:
+    put_persisted(cluster, 1, 16 * MiB)
+    lost = packs(cluster, "0-*")
+    of_base = {file for node in NODES for file in shard_files(cluster, node)}
+    cluster.run("put", "r", 2, block(cluster, "own", b"x"), "--base", 1)
+    cluster.run("persist", "r", 2)
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the prune to end", lambda: len(packs(cluster, "index-*")) == 1)
+    cluster.kill(*NODES)
+    delete([file for node in NODES for file in shard_files(cluster, node) if file not in of_base])
+    os.utime(packs(cluster, "index-*")[0], (0, 0))
+    cluster.set_archive("cold_storage=1")
+    delete(lost)
+    cluster.up()
+    put(cluster, "other", 1, 54 * MiB, "--when-full", "refuse", code=FULL)
+    cluster.set_archive("clear=1")
+    same = cluster.run("get", "r", 2, "data").out == content("r", 1, 16 * MiB)
+    assert same
+
+
 def test_looks_at_a_slow_archive_run_side_by_side(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "256MiB")
     for version in range(1, 31):

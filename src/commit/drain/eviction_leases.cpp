@@ -2,17 +2,19 @@
 
 #include <algorithm>
 
-#include "archive/archive.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/room/archive_loss.hpp"
 
 namespace cairn::commit {
 namespace {
 
-// A look holds for this many times as long as it took, so writers spend little of their time on waiting.
+// While nodes go on asking, a look holds for this many times as long as it took, so writers seldom wait.
 constexpr int life_in_looks = 10;
 constexpr Millis shortest_life = 250ms;
 constexpr Millis longest_life = 30s;
+// It serves only the evictions that it was made for: after this long with no question, the next need a new
+// one.
+constexpr Millis longest_pause = timing::node_silence;
 constexpr Millis wanted_for = 5s;
 // A silent look starts on more nodes, and the last of them gets as long to answer as the first.
 constexpr Millis second_try_after = 1s;
@@ -151,7 +153,7 @@ void EvictionLeases::collect(bool may_record) {
     const auto& [subject, look] = entry;
     const Record& record = state_.ledger.at(subject.first);
     return record.loss != look.loss || !is_watched(state_.ledger, record) ||
-           state_.now > std::max(look.asked + wanted_for, look.good_until);
+           state_.now > look.asked + (look.tries ? wanted_for : longest_pause);
   });
   std::erase_if(heirs_, [this](const auto& entry) { return state_.now > entry.second.asked + wanted_for; });
   for (auto& [subject, look] : looks_) {
@@ -162,7 +164,7 @@ void EvictionLeases::collect(bool may_record) {
 void EvictionLeases::collect(const Subject& subject, Look& look, bool may_record) {
   while (auto result = look.tries->take_result()) {
     look.trouble = result->status;
-    if (!look.trouble.ok() && !archive::in_cold_storage(look.trouble)) continue;
+    if (!look.trouble.ok()) continue;
     look.findings = std::move(result->packs);
     look.tries->running.clear();
   }
@@ -179,6 +181,7 @@ void EvictionLeases::collect(const Subject& subject, Look& look, bool may_record
     look.loss = state_.ledger.at(subject.first).loss;
   }
   const Millis life = std::clamp(life_in_looks * (state_.now - look.began), shortest_life, longest_life);
+  look.asked = state_.now;
   look.good_until = state_.now + life;
   look.renew_at = state_.now + life / 2;
   look.stuck = false;

@@ -69,6 +69,7 @@ commit::Evicting EvictionGuard::evicting() {
 store::Eviction EvictionGuard::may_evict(TxnId txn) {
   const std::lock_guard lock(mutex_);
   const Instant now = Clock::now();
+  if (!evicts()) cleared_.clear();  // Those looks were made for an earlier need.
   evicts_until_ = now + eviction_lasts;
   wanted_.notify_one();
   if (const auto until = cleared_.find(txn); until != cleared_.end() && now < until->second)

@@ -108,6 +108,16 @@ TEST_F(Clearances, ALookClearsOnlyItsOwnVersionAndNotForEver) {
   EXPECT_FALSE(clears(2, 60s));
 }
 
+TEST_F(Clearances, ASlowLookHoldsOnlyWhileNodesGoOnAsking) {
+  EXPECT_FALSE(clears(1, 3s));
+  end_look(1);
+  for (int turn = 0; turn < 100; ++turn) ASSERT_TRUE(clears(1));
+  rig.pass(1500ms);
+  EXPECT_FALSE(clears(1, 1s));
+  end_look(1);
+  EXPECT_TRUE(clears(1));
+}
+
 TEST_F(Clearances, ALookThatIsSilentOnTwoNodesIsAwaitedOnAThird) {
   std::set<NodeId> nodes;
   for (Millis waited = 0ms; waited < 4s; waited += 100ms) {
