@@ -21,10 +21,21 @@ struct MapStamp {
   }
 };
 
+/// The parts of a node that are far slower than its peers'.
+struct SlowParts {
+  bool disk = false;
+  bool link = false;
+  bool archive = false;  ///< Its way there.
+
+  bool any() const { return disk || link || archive; }
+  bool operator==(const SlowParts&) const = default;
+};
+
 struct NodeView {
   bool up = false;        ///< In touch with the coordinator, with a working disk.
   std::uint8_t fill = 0;  ///< The percentage of its capacity that cannot be evicted, or is kept for repair.
   bool avoided = false;   ///< It is out of space or small, and the others can do without it.
+  SlowParts slow;
 
   bool operator==(const NodeView&) const = default;
 };
@@ -43,6 +54,10 @@ struct ClusterMap {
     return up(node) && (node >= members.size() || members[node].active());
   }
   bool avoided(NodeId node) const { return node < nodes.size() && nodes[node].avoided; }
+  /// Only a hint for whoever has a choice: a slow node is up, and its shards and its room count.
+  SlowParts slow_parts(NodeId node) const { return node < nodes.size() ? nodes[node].slow : SlowParts{}; }
+  /// Whether shards go to it and come from it slowly.
+  bool slow(NodeId node) const { return slow_parts(node).disk || slow_parts(node).link; }
   bool takes_new_segments(NodeId node) const { return takes_shards(node) && !avoided(node); }
   /// Those that are not up, and have not retired.
   std::vector<NodeId> down_nodes() const;
