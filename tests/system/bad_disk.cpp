@@ -3,6 +3,7 @@
 // "quota", writes fail with ENOSPC or EDQUOT. With "sectors", direct I/O must be aligned to 16 KiB.
 // With "stall", SQLite's writes wait until that file is gone, and with "hang" the reads and writes of shards.
 // "read" fails reads, and "fsync" the syncs of small files and folders. With "slow" those wait.
+// The file "rate" holds the bytes a second at which shards are read and written.
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -11,18 +12,34 @@
 
 #include <array>
 #include <cerrno>
+#include <chrono>
 #include <climits>
 #include <cstdlib>
+#include <fstream>
+#include <mutex>
 #include <string>
+#include <thread>
 
 namespace {
 
-bool fails(const char* call, int descriptor) {
+bool on_bad_disk(int descriptor) {
   std::array<char, PATH_MAX> path{};
-  if (readlink(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), path.data(), path.size() - 1) < 0 ||
-      !std::string_view(path.data()).starts_with(std::getenv("BAD_DISK_FOLDER"))) {
-    return false;
-  }
+  return readlink(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), path.data(), path.size() - 1) >= 0 &&
+         std::string_view(path.data()).starts_with(std::getenv("BAD_DISK_FOLDER"));
+}
+
+/// The disk serves one transfer at a time.
+void crawl(int descriptor, std::size_t bytes) {
+  static std::mutex disk;
+  const std::string fault = std::string(std::getenv("BAD_DISK_FAULTS")) + "/rate";
+  if (access(fault.c_str(), F_OK) != 0 || !on_bad_disk(descriptor)) return;
+  const std::lock_guard turn(disk);
+  if (double rate = 0; std::ifstream(fault) >> rate)
+    std::this_thread::sleep_for(std::chrono::duration<double>(static_cast<double>(bytes) / rate));
+}
+
+bool fails(const char* call, int descriptor) {
+  if (!on_bad_disk(descriptor)) return false;
   const std::string fault = std::string(std::getenv("BAD_DISK_FAULTS")) + "/" + call;
   const int count = open(fault.c_str(), O_WRONLY | O_APPEND | O_CLOEXEC);
   if (count < 0) return false;
@@ -68,6 +85,7 @@ extern "C" ssize_t pwrite64(int descriptor, const void* bytes, std::size_t size,
 extern "C" ssize_t pwritev(int descriptor, const iovec* pieces, int count, off_t offset) {
   const auto real = original<decltype(pwritev)>("pwritev");
   while (fails("hang", descriptor)) usleep(50'000);
+  for (int piece = 0; piece < count; ++piece) crawl(descriptor, pieces[piece].iov_len);
   if (count > 0 && misaligned(descriptor, pieces[0].iov_len, offset)) return -1;
   if (const bool full = fails("full", descriptor); full || fails("quota", descriptor)) {
     errno = full ? ENOSPC : EDQUOT;
@@ -81,6 +99,7 @@ extern "C" ssize_t pwritev(int descriptor, const iovec* pieces, int count, off_t
 
 extern "C" ssize_t pread(int descriptor, void* bytes, std::size_t size, off_t offset) {
   while (fails("hang", descriptor)) usleep(50'000);
+  crawl(descriptor, size);
   return fails("read", descriptor) ? -1 : original<decltype(pread)>("pread")(descriptor, bytes, size, offset);
 }
 

@@ -55,7 +55,8 @@ def instance(args: Namespace) -> bool:
     recorder = history.Recorder(args.dir / "history.jsonl")
     problems = []
     nodes = args.nodes or (8 if in_racks else nodes)
-    with contextlib.closing(HostedCluster(args.dir, nodes, stallable="outvote" in args.kinds)) as cluster:
+    stallable = bool({"outvote", "slow-disk", "hung-disk"} & set(args.kinds))
+    with contextlib.closing(HostedCluster(args.dir, nodes, stallable)) as cluster:
         try:
             cluster.create(32 * args.version_bytes, replace_after_s=draw.choice([5, 30]), in_racks=in_racks)
             cluster.set_archive(f"rate={draw.choice([8, 40]) * args.version_bytes}")

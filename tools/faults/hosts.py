@@ -16,7 +16,8 @@ from .cluster import BIN, PATIENCE_S, Cluster, wait_for
 
 HUB = "10.201.0.1"
 ARCHIVE_PORT = 9000
-MATCH = {"all": "!= 0.0.0.0", "nodes": f"!= {HUB}", "clients": HUB}
+MATCH = {"all": "!= 0.0.0.0", "nodes": f"!= {HUB}", "clients": HUB,
+         "archive": f"{HUB} tcp sport {ARCHIVE_PORT}"}
 CUTS = {  # Whose packets are dropped on their way in, and on their way out.
     "isolate": ("all", "all"),
     "deafen": ("all", None),
@@ -24,6 +25,7 @@ CUTS = {  # Whose packets are dropped on their way in, and on their way out.
     "cut-from-nodes": ("nodes", "nodes"),
     "cut-from-clients": ("clients", "clients"),
 }
+SICKNESSES = ("slow-disk", "hung-disk", "slow-link", "crawling-link", "slow-archive", "cut-from-archive")
 
 
 def address_of(node: int) -> str:
@@ -46,6 +48,7 @@ class HostedCluster(Cluster):
         configure(["ip", "-batch", "-"], f"link set lo up\nlink add hub up type bridge\n"
                                          f"address add {HUB}/24 dev hub\n")
         self.racks: dict[int, str] = {}
+        self.link_rate: float | None = None
         self.holders: list[int] = []
         for node in range(nodes):
             self.add_host(node)
@@ -61,7 +64,7 @@ class HostedCluster(Cluster):
         if self.stallable:
             self.stall_file(node).parent.mkdir(exist_ok=True)
             wrapper = ("env", f"LD_PRELOAD={BIN.parent / 'lib/libbad_disk.so'}",
-                       f"BAD_DISK_FOLDER={self.node_dir(node)}/catalog/",
+                       f"BAD_DISK_FOLDER={self.dir}/",
                        f"BAD_DISK_FAULTS={self.stall_file(node).parent}", *wrapper)
         super().start_node(node, *wrapper, config=config)
 
@@ -144,3 +147,50 @@ class HostedCluster(Cluster):
             yield
         finally:
             configure(nft, "delete table ip cut\n")
+
+    def cap(self, node: int, rate: float | None, archive_rate: float | None = None) -> None:
+        """Limits the node's link each way, and within it the way to the archive, in bytes a second."""
+        for host, device, port in ([], f"port{node}", "sport"), (self.on_host(node), "eth0", "dport"):
+            def limit(place: str, bytes_per_s: float | None) -> str:
+                shape = f"{bytes_per_s:.0f}bps burst 128k" if bytes_per_s else "100gbit burst 16m"
+                return f"qdisc replace dev {device} {place} tbf rate {shape} latency 50ms\n"
+
+            script = limit("root handle 1:", rate)
+            if archive_rate:
+                script += (f"qdisc replace dev {device} parent 1:1 handle 2: htb default 1\n" + "".join(
+                    f"class add dev {device} parent 2: classid 2:{way} htb rate 100gbit burst 16m "
+                    f"cburst 16m quantum 65536\n" for way in (1, 2))
+                    + limit("parent 2:1", rate) + limit("parent 2:2", archive_rate)
+                    + f"filter add dev {device} parent 2: protocol ip u32 "
+                      f"match ip {port} {ARCHIVE_PORT} 0xffff flowid 2:2\n")
+            configure([*host, "/usr/sbin/tc", "-batch", "-"], script)
+
+    def cap_all(self, rate: float) -> None:
+        self.link_rate = rate
+        for node in self.members:
+            self.cap(node, rate)
+
+    def uncap(self, node: int) -> None:
+        """Gives the node the others' link again."""
+        for host, device in ([], f"port{node}"), (self.on_host(node), "eth0"):
+            configure([*host, "/usr/sbin/tc", "-batch", "-"], f"qdisc delete dev {device} root\n")
+        if self.link_rate:
+            self.cap(node, self.link_rate)
+
+    @contextlib.contextmanager
+    def sick(self, node: int, kind: str) -> Iterator[None]:
+        """One of SICKNESSES. Slow is a tenth of a link, and crawling a hundredth. Those of disks need a
+        stallable cluster."""
+        tenth = (self.link_rate or 8e6) / 10
+        with contextlib.ExitStack() as cure:
+            if kind == "cut-from-archive":
+                cure.enter_context(self.cut(node, "archive", None))
+            elif kind.endswith("disk"):
+                fault = self.stall_file(node).with_name("rate" if kind == "slow-disk" else "hang")
+                fault.write_text(f"{tenth}\n")
+                cure.callback(fault.unlink)
+            else:
+                self.cap(node, *{"slow-link": (tenth, None), "crawling-link": (tenth / 10, None),
+                                 "slow-archive": (self.link_rate, tenth / 2)}[kind])
+                cure.callback(self.uncap, node)
+            yield

@@ -12,7 +12,7 @@ from typing import Any
 
 from .cluster import wait_for
 from .history import Recorder
-from .hosts import CUTS, HostedCluster
+from .hosts import CUTS, SICKNESSES, HostedCluster
 from .outages import OUTAGES, Outage
 
 DESTRUCTIVE = ("wipe", "roll-back", "wipe-rack", "lose-disk", "rot", *OUTAGES)
@@ -20,7 +20,8 @@ CHANGES = ("add", "retire", "replace", "replace-dead", "restart-all")
 USUAL = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys([*CUTS, *CHANGES], 1)}
 DURING_CHANGE = ("kill-during-change", "pause-during-change")
 IN_RACKS = ("kill-rack", "isolate-rack", "wipe-rack", "lose-disk")
-WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge-log", "rot"], 3)}
+WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge-log", "rot"], 3),
+           **dict.fromkeys(SICKNESSES, 3)}
 
 
 def repaired(status: dict[str, Any]) -> bool:
@@ -203,6 +204,9 @@ class Nemesis:
                 hold()
             if "roll-back" in self.kinds and node not in self.snapshots:
                 self.snapshots[node] = self.cluster.snapshot(node)
+        elif kind in SICKNESSES:
+            with self.cluster.sick(node, kind):
+                hold()
         elif kind in CUTS:
             with self.cluster.cut(node, *CUTS[kind]):
                 hold()
