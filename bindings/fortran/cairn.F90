@@ -17,6 +17,7 @@
 #include "parts/reading.f90"
 #include "parts/listing.f90"
 #include "parts/regions.f90"
+#include "parts/devices.f90"
 #include "parts/kinds.F90"
 
 module cairn
@@ -35,6 +36,7 @@ module cairn
     cairn_reads
   use cairn_listing
   use cairn_region_reads, only: cairn_open_array, cairn_read_many, cairn_history, cairn_regions, cairn_sample
+  use cairn_devices
   use cairn_kinds
   implicit none
   public

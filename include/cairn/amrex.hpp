@@ -1,5 +1,5 @@
 // For AMReX programs: saves and restores a MultiFab, or one for each level, with the box layout. It is all in
-// this header, so the library itself never links AMReX. Any FabArray of plain numbers in host memory will do.
+// this header, so the library itself never links AMReX. Any FabArray of plain numbers will do, on a GPU too.
 //
 // A MultiFab called NAME becomes:
 //   the block NAME/layout   its BoxArray, component count and ghost width
@@ -27,6 +27,19 @@ struct SavedLayout {
   amrex::IntVect ghosts;
   GhostCells ghost_cells = GhostCells::save;
 };
+
+/// How the calls below reach a MultiFab on a GPU, unless they are given another way.
+#ifdef AMREX_USE_GPU
+inline void gpu_copy(void* to, const void* from, std::size_t size, Direction direction) {
+  direction == Direction::to_host ? amrex::Gpu::dtoh_memcpy(to, from, size)
+                                  : amrex::Gpu::htod_memcpy(to, from, size);
+}
+#else
+inline void gpu_copy(void*, const void*, std::size_t, Direction) {
+  throw Invalid(
+      "the MultiFab is not in the host's memory, and this AMReX knows no GPU; give a copy function");
+}
+#endif
 
 namespace detail {
 
@@ -135,10 +148,58 @@ void for_each_in_rim(const SavedLayout& layout, int index, const Visit& visit) {
 template <class Fab>
 void check_usable(const std::string& name, const amrex::FabArray<Fab>& field) {
   if (!field.isDefined()) throw Invalid("the MultiFab for " + name + " is not defined");
-  if (!field.arena()->isHostAccessible())
-    throw Invalid("the MultiFab for " + name + " is in device memory; use a copy in The_Pinned_Arena");
-  amrex::Gpu::streamSynchronize();
+  amrex::Gpu::synchronize();
 }
+
+/// Empty for the host's memory. Managed memory is copied too, so that its pages stay on the device.
+template <class Fab>
+DeviceCopy device_of(const amrex::FabArray<Fab>& field, const DeviceCopy& copy) {
+  return field.arena()->isHostAccessible() && !field.arena()->isManaged() ? DeviceCopy() : copy;
+}
+
+/// Sets a transaction's device for as long as it exists.
+class DeviceScope {
+ public:
+  DeviceScope(Transaction& transaction, const DeviceCopy& copy)
+      : transaction_(transaction), callers_(transaction.set_device(copy)) {}
+  ~DeviceScope() { transaction_.set_device(std::move(callers_)); }
+  DeviceScope(const DeviceScope&) = delete;
+  DeviceScope& operator=(const DeviceScope&) = delete;
+
+ private:
+  Transaction& transaction_;
+  DeviceCopy callers_;
+};
+
+/// Shows a Fab's values in rising order. Those on a device are fetched a stretch at a time.
+template <class Value>
+class Window {
+ public:
+  Window(Value* end, const DeviceCopy& copy) : end_(end), copy_(copy) {}
+
+  Value& at(Value* place) {
+    if (!copy_) return *place;
+    if (held_.empty() || place >= first_ + held_.size()) {
+      write_back();
+      first_ = place;
+      held_.resize(std::min<std::size_t>(end_ - place, (std::size_t{1} << 20) / sizeof(Value)));
+      copy_(held_.data(), first_, held_.size() * sizeof(Value), Direction::to_host);
+    }
+    return held_[place - first_];
+  }
+
+  void write_back() {
+    if constexpr (!std::is_const_v<Value>) {
+      if (!held_.empty()) copy_(first_, held_.data(), held_.size() * sizeof(Value), Direction::to_device);
+    }
+  }
+
+ private:
+  Value* const end_;
+  const DeviceCopy& copy_;
+  Value* first_ = nullptr;
+  std::vector<std::remove_const_t<Value>> held_;
+};
 
 /// AMReX's own == tells a coarsened BoxArray from the same boxes made directly.
 inline bool has_boxes(const amrex::BoxArray& one, const amrex::BoxArray& other) {
@@ -207,12 +268,14 @@ inline Participant participant() {
 /// MultiFab of that name whatever its layout was.
 template <class Fab>
 void save(Transaction& transaction, const std::string& name, const amrex::FabArray<Fab>& field,
-          GhostCells ghost_cells = GhostCells::save) {
+          GhostCells ghost_cells = GhostCells::save, const DeviceCopy& copy = gpu_copy) {
   using namespace detail;
   using Value = typename Fab::value_type;
   check_usable(name, field);
   const SavedLayout layout{field.boxArray(), field.nComp(), field.nGrowVect(), ghost_cells};
   const std::string rims = name + "/rims";
+  const DeviceCopy device = device_of(field, copy);
+  const DeviceScope on_host(transaction, {});
   if (speaks_for_all(field)) {
     erase_field(transaction, name);
     transaction.put(name + "/layout", encode(layout));
@@ -222,11 +285,15 @@ void save(Transaction& transaction, const std::string& name, const amrex::FabArr
     const Fab& fab = field[index];
     amrex::BoxList parts = own_faces(layout.boxes, index);
     parts.push_back(core_of(layout.boxes, index));
-    for (const amrex::Box& part : parts)
+    for (const amrex::Box& part : parts) {
+      const DeviceScope scope(transaction, device);
       transaction.put_box(name, with_components(part, layout.components), cells_in(fab, part));
+    }
+    Window window(fab.dataPtr() + fab.size(), device);
     const auto values = fab.const_array();
     rim.clear();
-    for_each_in_rim(layout, index, [&](int i, int j, int k, int n) { rim.push_back(values(i, j, k, n)); });
+    for_each_in_rim(layout, index,
+                    [&](int i, int j, int k, int n) { rim.push_back(window.at(values.ptr(i, j, k, n))); });
     transaction.put_box(rims, rim_row(layout, index), {rim.data(), type_of<Value>(), {}});
   }
 }
@@ -235,14 +302,14 @@ void save(Transaction& transaction, const std::string& name, const amrex::FabArr
 /// its end that are null or not defined are left out.
 template <class Field, class Allocator>
 void save(Transaction& transaction, const std::string& name, const std::vector<Field, Allocator>& levels,
-          GhostCells ghost_cells = GhostCells::save) {
+          GhostCells ghost_cells = GhostCells::save, const DeviceCopy& copy = gpu_copy) {
   using namespace detail;
   const auto in_use = levels.rend() - std::find_if(levels.rbegin(), levels.rend(), is_in_use<Field>);
   if (in_use == 0 || in_use > most_levels)
     throw Invalid("the hierarchy " + name + " must have 1 to 64 levels that are defined");
   int level = 0;
   for (; level < in_use; ++level)
-    save(transaction, level_name(name, level), field_of(levels[level]), ghost_cells);
+    save(transaction, level_name(name, level), field_of(levels[level]), ghost_cells, copy);
   // A base may have had finer levels.
   for (; level < most_levels && speaks_for_all(field_of(levels.front())); ++level) {
     erase_field(transaction, level_name(name, level));
@@ -278,7 +345,8 @@ inline SavedLayout layout_of(const Version& version, const std::string& name) {
 /// defined gets the saved layout. With the saved BoxArray, every saved value comes back, ghost cells
 /// included. With any other, the valid cells do, and NotFound is thrown unless all of them were saved.
 template <class Fab>
-void restore(const Version& version, const std::string& name, amrex::FabArray<Fab>& field) {
+void restore(const Version& version, const std::string& name, amrex::FabArray<Fab>& field,
+             const DeviceCopy& copy = gpu_copy) {
   using namespace detail;
   using Value = typename Fab::value_type;
   const SavedLayout layout = layout_of(version, name);
@@ -294,7 +362,8 @@ void restore(const Version& version, const std::string& name, amrex::FabArray<Fa
     const amrex::Box part = same_boxes ? core_of(layout.boxes, index) : field.box(index);
     requests.push_back({with_components(part, layout.components), cells_in(field[index], part)});
   }
-  read_all(version, name, requests);
+  const DeviceCopy device = device_of(field, copy);
+  read_all(version.on_device(device), name, requests);
   if (!same_boxes) return;
 
   // Rims pass through memory of their own, so only some at a time.
@@ -308,15 +377,17 @@ void restore(const Version& version, const std::string& name, amrex::FabArray<Fa
       requests.push_back({row, {rims.emplace_back(row.count[1]).data(), type_of<Value>(), {}}});
       values += rims.back().size();
     }
-    read_all(version, name + "/rims", requests);
+    read_all(version.on_device({}), name + "/rims", requests);
     for (const RegionRequest& request : requests) {
       const auto index = static_cast<int>(request.region.start[0]);
       const auto values = field.array(index);
+      Window window(field[index].dataPtr() + field[index].size(), device);
       const auto* saved = static_cast<const Value*>(request.into.data);
       for_each_in_rim(layout, index, [&](int i, int j, int k, int n) {
-        if (values.contains(i, j, k)) values(i, j, k, n) = *saved;
+        if (values.contains(i, j, k)) window.at(values.ptr(i, j, k, n)) = *saved;
         ++saved;
       });
+      window.write_back();
     }
   }
 }
@@ -332,16 +403,17 @@ inline std::vector<SavedLayout> layouts_of(const Version& version, const std::st
 /// Restores each saved level, and returns how many there are. The vector grows if it is too short. The
 /// MultiFabs of finer levels are cleared, as they hold another step.
 template <class Field, class Allocator>
-int restore(const Version& version, const std::string& name, std::vector<Field, Allocator>& levels) {
+int restore(const Version& version, const std::string& name, std::vector<Field, Allocator>& levels,
+            const DeviceCopy& copy = gpu_copy) {
   int level = 0;
   for (; level == 0 || version.stat(detail::level_name(name, level) + "/layout"); ++level) {
     if (levels.size() == static_cast<std::size_t>(level)) levels.emplace_back();
     if constexpr (std::is_base_of_v<amrex::FabArrayBase, Field>) {
-      restore(version, detail::level_name(name, level), levels[level]);
+      restore(version, detail::level_name(name, level), levels[level], copy);
     } else {
       if (!levels[level])
         throw Invalid("the hierarchy " + name + " has more levels than there are MultiFabs for it");
-      restore(version, detail::level_name(name, level), *levels[level]);
+      restore(version, detail::level_name(name, level), *levels[level], copy);
     }
   }
   for (std::size_t finer = level; finer < levels.size(); ++finer) {

@@ -2,6 +2,7 @@
 // Coordinates are always given in the same order, whichever dimension varies fastest in anyone's memory.
 #pragma once
 
+#include <cairn/device.hpp>
 #include <cairn/error.hpp>
 #include <cairn/types.hpp>
 
@@ -88,14 +89,18 @@ class CAIRN_API Array {
   std::optional<T> cell(const Point& at) const {
     static_assert(sizeof(T) == size_of(type_of<T>()), "no array has cells of this type");
     T value{};
-    if (!read_with_gaps({at, Point(at.size(), 1)}, {&value, type_of<T>(), {}}).empty()) return std::nullopt;
+    if (!on_device({}).read_with_gaps({at, Point(at.size(), 1)}, {&value, type_of<T>(), {}}).empty())
+      return std::nullopt;
     return value;
   }
+  /// The same array, as Version::on_device would give it.
+  Array on_device(DeviceCopy copy) const;
 
  private:
   friend class Version;
   explicit Array(std::shared_ptr<const client::ArrayReader> reader) : reader_(std::move(reader)) {}
   std::shared_ptr<const client::ArrayReader> reader_;
+  DeviceCopy device_;
 };
 
 /// A cell in one version.

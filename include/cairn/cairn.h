@@ -127,6 +127,11 @@ typedef struct cairn_cells {
   const int64_t* strides;  ///< Bytes to the next cell in each dimension; may be negative.
 } cairn_cells;
 
+typedef int32_t cairn_direction;
+enum { CAIRN_TO_HOST = 0, CAIRN_TO_DEVICE = 1 };
+/// Copies between a device's memory and the library's, and returns 0 once that is complete. See device.hpp.
+typedef int cairn_device_copy(void* to, const void* from, size_t size, cairn_direction direction, void* user);
+
 typedef struct cairn_attribute {
   const char* name;
   const char* value;
@@ -286,6 +291,9 @@ CAIRN_API cairn_code cairn_put_stream(cairn_transaction* transaction, const char
 /// Puts one box of an array. The memory is reusable on return. Boxes that overlap abort the version.
 CAIRN_API cairn_code cairn_put_box(cairn_transaction* transaction, const char* array, const cairn_box* box,
                                    const cairn_cells* cells);
+/// The memory of the puts that follow is reached only through `copy`. With NULL, it is the host's again. A
+/// copy that fails aborts the version.
+CAIRN_API cairn_code cairn_set_device(cairn_transaction* transaction, cairn_device_copy* copy, void* user);
 
 /// These leave out what the base has: a block, the box that is exactly this one, or all boxes of an array.
 CAIRN_API cairn_code cairn_erase(cairn_transaction* transaction, const char* key);
@@ -314,6 +322,9 @@ CAIRN_API cairn_code cairn_stats(const cairn_transaction* transaction, cairn_wri
 CAIRN_API cairn_code cairn_restart(const cairn_run* run, const cairn_participant* me,
                                    cairn_version** version);
 CAIRN_API cairn_code cairn_open_version(const cairn_run* run, uint64_t id, cairn_version** version);
+/// A further handle, whose reads reach the caller's memory only through `copy`, as do those of its arrays.
+CAIRN_API cairn_code cairn_on_device(const cairn_version* version, cairn_device_copy* copy, void* user,
+                                     cairn_version** on_device);
 CAIRN_API void cairn_close_version(cairn_version* version);
 /// Lasts as long as the handle. NULL for NULL.
 CAIRN_API const cairn_version_info* cairn_describe_version(const cairn_version* version);

@@ -118,6 +118,9 @@ class CAIRN_API Version {
   /// A file that `cairn save` wrote is listed and read like a block whose key is its path. This gives the
   /// same version with the blocks that hold such files in their place.
   Version stored() const;
+  /// The same version, whose reads reach the caller's memory only through `copy`, as do those of its arrays.
+  /// With none, that memory is the host's. If a copy throws, so does the read.
+  Version on_device(DeviceCopy copy) const;
 
   /// Throws NotFound if the version has no such array. Arrays and blocks do not share their names.
   Array array(std::string_view name) const;
@@ -130,6 +133,7 @@ class CAIRN_API Version {
   explicit Version(std::shared_ptr<client::VersionReader> reader);
   std::shared_ptr<client::VersionReader> reader_;
   std::shared_ptr<files::NamedFiles> files_;
+  DeviceCopy device_;
 };
 
 /// A commit in progress. Dropping it cancels only a commit that borrows memory, and the end of the Store or
@@ -191,9 +195,14 @@ class CAIRN_API Transaction {
   void put_stream(std::string_view key,
                   const std::function<std::size_t(void* into, std::size_t capacity)>& source,
                   const Layout& layout = {});
+  /// Puts a block whose elements have any strides. They are taken in C order, and must fit the layout.
+  void put_cells(std::string_view key, const Point& count, const Source& cells, const Layout& layout = {});
   /// Puts one box of an array. The memory is reusable on return. Boxes that overlap abort the version, and
   /// so do boxes of one array that differ in type or dimensions. An empty box is ignored.
   void put_box(std::string_view array, const Box& box, const Source& cells);
+  /// The memory of the puts that follow is reached only through `copy`, and is never borrowed. With none, it
+  /// is the host's again. A copy that throws aborts the version. Returns the function that was set before.
+  DeviceCopy set_device(DeviceCopy copy);
 
   /// Leaves out a block of the base. Several ranks may erase a key, and one may put it too. This and the next
   /// two throw NotFound if the base lacks what they name, and the version stays open. With no base they do

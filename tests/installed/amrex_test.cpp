@@ -4,6 +4,8 @@
 #include <gtest/gtest.h>
 #include <cairn/amrex.hpp>
 
+#include "c/device.h"
+
 namespace {
 
 using amrex::BoxArray;
@@ -197,6 +199,50 @@ TEST_P(Adapter, BoxesThatOverlapKeepTheirOwnValues) {
     MultiFab other = blank(boxes.maxSize(2), 1);
     cairn::amr::restore(version, "equal", other);
     EXPECT_EQ(wrong_values(other, 0, false), 0);
+  }
+}
+
+class DeviceArena : public amrex::Arena {
+ public:
+  void* alloc(std::size_t size) override { return std::exchange(next_, next_ + align(size)); }
+  void free(void*) override {}
+  bool isHostAccessible() const override { return false; }
+
+ private:
+  char* next_ = device_allocate();
+};
+
+void copy_fabs(MultiFab& to, const MultiFab& from, bool to_device) {
+  for (const int index : to.IndexArray())
+    device_memcpy(to[index].dataPtr(), from[index].dataPtr(), to[index].nBytes(), to_device);
+}
+
+TEST_P(Adapter, EveryValueGoesFromADeviceAndComesBackToOne) {
+  const auto copy = [](void* to, const void* from, std::size_t size, cairn::Direction direction) {
+    device_memcpy(to, from, size, direction == cairn::Direction::to_device);
+  };
+  const int side = AMREX_D_PICK(100'000, 300, 44);
+  for (const BoxArray& boxes :
+       {boxes_of(2, GetParam()), BoxArray(amrex::Box(IntVect(0), IntVect(side), GetParam()))}) {
+    MultiFab host = filled(boxes, 1.0 / 1024);
+    DeviceArena arena;
+    const auto on_device = [&] {
+      Levels levels;
+      levels.emplace_back(boxes, host.DistributionMap(), components, host.nGrowVect(),
+                          amrex::MFInfo().SetArena(&arena));
+      return levels;
+    };
+    Levels saved = on_device();
+    copy_fabs(saved[0], host, true);
+    auto transaction = run.begin_next();
+    cairn::amr::save(transaction, "state", saved, GhostCells::save, copy);
+    transaction.put("host", &side, sizeof side);
+    transaction.commit();
+
+    Levels restored = on_device();
+    cairn::amr::restore(run.open(transaction.id()), "state", restored, copy);
+    copy_fabs(host, restored[0], false);
+    EXPECT_EQ(wrong_values(host, 1.0 / 1024, true), 0);
   }
 }
 

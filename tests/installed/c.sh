@@ -31,7 +31,7 @@ build/minimal | grep 'saved step 60 at 547.157 K'
 
 plain=("${flags[@]}")
 flags+=(-std=c99 -O1 -Wall -Wextra -Wpedantic -Wno-missing-field-initializers -Werror -pthread -lm)
-for test in blocks types arrays versions history errors process large; do
+for test in blocks types arrays devices versions history errors process large; do
   echo "== $test"
   gcc $test.c "${flags[@]}" -o $test
   ./$test

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The compiled Fortran modules, as a user with gfortran finds them.
 set -euo pipefail
-cp "$SOURCE"/tests/installed/{fortran/*,c/check.h,c/for_fortran.c} "$SOURCE"/examples/*.f90 .
+cp "$SOURCE"/tests/installed/{fortran/*,c/*.h,c/*for_fortran.c} "$SOURCE"/examples/*.f90 .
 # shellcheck source=/dev/null
 source "$SOURCE/tests/installed/mpi.bash"
 export FFLAGS='-std=f2018 -O2 -Wall -Wextra -Wno-compare-reals -Werror'
@@ -49,6 +49,11 @@ for test in blocks.F90 arrays.f90 versions.f90 history.f90 languages.f90 lists.f
   gfortran $test checks.o "${flags[@]}" -ftree-vectorize -o program
   ./program
 done
+
+echo "== Arrays on a device"
+gcc -c device_for_fortran.c
+gfortran devices.f90 checks.o device_for_fortran.o "${flags[@]}" -o program
+./program
 
 echo "== A failed commit that nobody waited for fails the program, whose files are still flushed"
 gfortran unawaited.f90 checks.o "${flags[@]}" -o unawaited

@@ -36,6 +36,17 @@ module cairn_c_functions
       import
       type(c_ptr), value :: run
     end subroutine
+    integer(c_int32_t) function c_set_device(transaction, copy, user) bind(c, name='cairn_set_device')
+      import
+      type(c_ptr), value :: transaction, user
+      type(c_funptr), value :: copy
+    end function
+    integer(c_int32_t) function c_on_device(version, copy, user, on_device) bind(c, name='cairn_on_device')
+      import
+      type(c_ptr), value :: version, user
+      type(c_funptr), value :: copy
+      type(c_ptr), intent(out) :: on_device
+    end function
     integer(c_int32_t) function c_check_world_of_one() bind(c, name='cairn_check_world_of_one')
       import
     end function

@@ -9,6 +9,7 @@
 from . import mpi
 from ._array import Array, ArrayView, Region
 from ._block import Block
+from ._device import DeviceArray, OnDevice
 from ._errors import (Aborted, BufferFull, Corrupt, Error, Invalid, IoError, Lost, NotFound, OutcomeUnknown,
                       Refused, Unavailable)
 from ._native import VERSION as __version__
@@ -23,11 +24,11 @@ from ._version import Version
 
 __all__ = [
     "Aborted", "Activity", "Advice", "Array", "ArrayInfo", "ArrayView", "AwaitedRanks", "Block", "Box",
-    "BufferFull", "ClusterStatus", "Commit", "Corrupt", "DrainStatus", "Error", "Exposure", "Invalid",
-    "IoError", "Lost", "NodeStatus", "NotFound", "OpenStatus", "OutcomeUnknown", "Participant", "PruneReport",
-    "RecoverReport", "Refused", "Region", "Retention", "RoomStatus", "Run", "RunStatus", "Sample", "Store",
-    "Transaction", "Unavailable", "VerifyReport", "Version", "VersionInfo", "VersionTimes", "WriteStats",
-    "__version__", "connect", "mpi", "open_archive",
+    "BufferFull", "ClusterStatus", "Commit", "Corrupt", "DeviceArray", "DrainStatus", "Error", "Exposure",
+    "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OnDevice", "OpenStatus", "OutcomeUnknown",
+    "Participant", "PruneReport", "RecoverReport", "Refused", "Region", "Retention", "RoomStatus", "Run",
+    "RunStatus", "Sample", "Store", "Transaction", "Unavailable", "VerifyReport", "Version", "VersionInfo",
+    "VersionTimes", "WriteStats", "__version__", "connect", "mpi", "open_archive",
 ]
 
 # Tracebacks and help() then show the public names.

@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _native
+from ._device import DeviceArray, by_device
 from ._errors import Invalid
 from ._slicing import Index, Piece, ascending, by_position, dense_strides, per_axis, pieces, shape_of
 from ._values import Box, Values, array_info, check_out
@@ -57,10 +58,10 @@ class Array:
     def cell(self, at: Iterable[int]) -> int | float | None:
         """None if no box covers the cell."""
         value = np.empty((1,) * self.ndim, self.dtype)
-        uncovered, = self._native.read_into(((at, value),), True)
+        uncovered, = self._native.read_into(((at, value),), True, None)
         return None if uncovered else value.item()
 
-    def read(self, region: Box | None = None, out: Values | None = None, *,
+    def read(self, region: Box | None = None, out: Values | DeviceArray | None = None, *,
              allow_gaps: bool = False) -> Region:
         """A region, by default the bounds. `out` must have its type and shape, and may have any strides.
 
@@ -68,20 +69,22 @@ class Array:
         """
         return self.read_many([self.bounds if region is None else region], [out], allow_gaps=allow_gaps)[0]
 
-    def read_many(self, regions: Iterable[Box], out: Iterable[Values | None] | None = None, *,
+    def read_many(self, regions: Iterable[Box], out: Iterable[Values | DeviceArray | None] | None = None, *,
                   allow_gaps: bool = False) -> list[Region]:
         """Does all reads at once, fetching each frame one time."""
         regions = list(regions)
-        outs: Sequence[Values | None] = [None] * len(regions) if out is None else list(out)
+        outs: Sequence[Any] = [None] * len(regions) if out is None else list(out)
         if not all(isinstance(region, Box) for region in regions):
             raise TypeError("a region must be a cairn.Box; index the array to read by slices")
         if len(outs) != len(regions):
             raise Invalid(f"there are {len(regions)} regions, but out has {len(outs)} arrays")
-        targets = [np.empty(region.count, self.dtype, self.order) if given is None
-                   else check_out(given, region.count, self.dtype) for region, given in zip(regions, outs)]
-        gaps = self._native.read_into(zip((region.start for region in regions), targets),
-                                      allow_gaps or all(given is None for given in outs))
-        results = [Region(values, [Box(*box) for box in boxes]) for values, boxes in zip(targets, gaps)]
+        results = [Region(np.empty(region.count, self.dtype, self.order) if given is None else given, [])
+                   for region, given in zip(regions, outs)]
+        allow_gaps = allow_gaps or all(given is None for given in outs)
+        for device, reads in by_device((*pair, pair[1].values) for pair in zip(regions, results)).items():
+            places = [(region.start, check_out(into, region.count, self.dtype)) for region, _, into in reads]
+            for (_, result, _), boxes in zip(reads, self._native.read_into(places, allow_gaps, device)):
+                result.uncovered.extend(Box(*box) for box in boxes)
         for region, given, (values, uncovered) in zip(regions, outs, results):
             for box in uncovered if given is None else ():
                 values[box.slices(region.start)] = self._blank
@@ -106,7 +109,7 @@ class Array:
         """Returns whether any cell is uncovered."""
         if all(axis.step == 1 for axis in axes):
             start = [axis.start for axis in axes]
-            uncovered, = self._native.read_into(((start, out),), True)
+            uncovered, = self._native.read_into(((start, out),), True, None)
             for box in uncovered:
                 mask[Box(*box).slices(start)] = True
             return bool(uncovered)
@@ -128,7 +131,7 @@ class Array:
         starts = list(product(*outer, *(axis[:1] for axis in inner)))
         order = range(self.ndim)[flip]
         reads = ((at[flip], span.transpose(order)) for at, span in zip(starts, values))
-        found = self._native.read_into(reads, True)
+        found = self._native.read_into(reads, True, None)
         for at, span, uncovered in zip(starts, gaps, found):
             for box in uncovered:
                 span[Box(*box).slices(at[flip])[flip]] = True

@@ -40,7 +40,7 @@ class RawFile(io.RawIOBase):
     def readinto(self, buffer: "WriteableBuffer") -> int:
         into = memoryview(buffer).cast("B")[:max(self._nbytes - self._position, 0)]
         if into:
-            self._version.read_into([(self.name, self._position, into)])
+            self._version.read_into([(self.name, self._position, into)], None)
         self._position += len(into)
         return len(into)
 

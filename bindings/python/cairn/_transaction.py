@@ -12,6 +12,7 @@ from numpy.typing import ArrayLike, DTypeLike
 
 from . import _native
 from ._convert import check_storable
+from ._device import DeviceArray, any_on_device, locate
 from ._errors import Error, Invalid
 from ._family import Family
 from ._unawaited import guard_forked_worker
@@ -108,18 +109,23 @@ class Transaction:
         self._settled = False
         self._commit: Commit | None = None
 
-    def put(self, key: Name, values: ArrayLike | Buffer, *, copy: bool = True) -> None:
+    def put(self, key: Name, values: ArrayLike | Buffer | DeviceArray, *, copy: bool = True) -> None:
         """Puts a block with its type and shape. The values may have any strides, and may change on return.
 
         With copy=False, values that are contiguous in C order are read where they are. They must then stay
         unchanged until the commit has ended or abort has returned.
         """
-        self._native.put(key, values, copy)
+        memory, device = locate(values)
+        self._native.put(key, memory, copy, device)
 
-    def put_many(self, blocks: Mapping[Key, ArrayLike | Buffer]) -> None:
+    def put_many(self, blocks: Mapping[Key, ArrayLike | Buffer | DeviceArray]) -> None:
         """The same as a put for each, but faster for small blocks. If one is refused, the version aborts."""
         try:
-            self._native.put_many(dict(blocks))
+            blocks = dict(blocks)
+            if not any_on_device(blocks.values()):
+                return self._native.put_many(blocks)
+            for key, values in blocks.items():
+                self.put(key, values)
         except BaseException as error:
             self._native.abandon(_reason(error))  # The caller cannot tell which were put.
             raise
@@ -136,13 +142,13 @@ class Transaction:
         element = b"" if dtype is None else np.empty(0, dtype)
         self._native.put_stream(key, _checked(chunks, dtype), element, shape)
 
-    def put_box(self, array: Name, start: Iterable[int], values: ArrayLike) -> None:
+    def put_box(self, array: Name, start: Iterable[int], values: ArrayLike | DeviceArray) -> None:
         """Puts the box of an array whose first cell is at `start`. Boxes that overlap abort the version.
 
         The values may have any order and strides, as with a slice that leaves out ghost cells, and may change
         on return.
         """
-        self._native.put_box(array, start, values)
+        self._native.put_box(array, start, *locate(values))
 
     def erase(self, key: Name) -> None:
         """Leaves out a block of the base. This and the next two raise NotFound if it lacks what they name."""

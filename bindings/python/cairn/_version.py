@@ -2,19 +2,21 @@
 
 import io
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Self
+from typing import Any, Self, TypeVar, overload
 
 import numpy as np
 
 from . import _native
 from ._array import Array
 from ._block import Block
+from ._device import DeviceArray, any_on_device, by_device, locate
 from ._errors import Invalid, NotFound
 from ._family import Family
 from ._file import RawFile
 from ._values import DTYPES, ArrayInfo, Key, Name, Values, array_info, version_info
 
 _PAGE_BLOCKS = 4096
+_Out = TypeVar("_Out", bound=DeviceArray)
 
 
 class Version:
@@ -45,11 +47,17 @@ class Version:
     def keys(self, prefix: Name = "") -> Iterator[str]:
         return (block.key for block in self.blocks(prefix))
 
-    def get(self, key: Name, out: Values | None = None) -> Values:
+    @overload
+    def get(self, key: Name, out: Values | None = None) -> Values: ...
+    @overload
+    def get(self, key: Name, out: _Out) -> _Out: ...
+
+    def get(self, key: Name, out: Any = None) -> Any:
         """A whole block, with its type and shape. `out` must have the same, and may have any strides."""
         if out is None:
             out = self._place_for(key, *self._native.stat((key,)))
-        self._native.read_blocks({key: out})
+        memory, device = locate(out)
+        self._native.read_blocks({key: memory}, device)
         return out
 
     def get_many(self, keys: Iterable[Key] | Mapping[Key, Values]) -> dict[Key, Values]:
@@ -61,16 +69,22 @@ class Version:
         else:
             names = list(keys)
             outs = dict(zip(names, map(self._place_for, names, self._native.stat(names))))
-        self._native.read_blocks(outs)
+        if any_on_device(outs.values()):
+            for device, reads in by_device(outs.items()).items():
+                self._native.read_blocks(dict(reads), device)
+        else:
+            self._native.read_blocks(outs, None)
         return outs
 
     def read(self, key: Name, offset: int = 0, size: int | None = None) -> bytes:
         """A range of a block's bytes, by default up to its end. Raises Invalid if it passes that."""
         return self._native.read(key, offset, size)
 
-    def read_into(self, reads: Iterable[tuple[Name, int, Values | bytearray | memoryview]]) -> None:
+    def read_into(self,
+                  reads: Iterable[tuple[Name, int, Values | bytearray | memoryview | DeviceArray]]) -> None:
         """For each (key, offset, buffer), fills the contiguous buffer with raw bytes. All go at once."""
-        self._native.read_into(reads)
+        for device, group in by_device(reads).items():
+            self._native.read_into(group, device)
 
     def stream(self, key: Name, offset: int = 0, size: int | None = None, *,
                chunk_bytes: int = 16 << 20) -> Iterator[bytes]:

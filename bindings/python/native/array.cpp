@@ -1,6 +1,7 @@
 #include <deque>
 
 #include "classes.hpp"
+#include "device.hpp"
 #include "view.hpp"
 
 namespace cairn::python {
@@ -19,7 +20,7 @@ py::object boxes(const ArrayHandle& self, py::handle given) {
 }
 
 // Each read is a start and a target, whose shape is the region's count.
-py::object read_boxes(const ArrayHandle& self, const py::iterable& reads, bool gaps) {
+py::object read_boxes(const ArrayHandle& self, const py::iterable& reads, bool gaps, py::handle device) {
   std::deque<View> views;
   std::vector<RegionRequest> requests;
   for (const py::handle given : reads) {
@@ -27,7 +28,8 @@ py::object read_boxes(const ArrayHandle& self, const py::iterable& reads, bool g
     const View& view = views.emplace_back(into, View::write);
     requests.push_back({{to_point(start), view.count()}, view.cells()});
   }
-  return to_python(self.use([&](const Array& array) {
+  return to_python(self.use([&](const Array& plain, Unlocked& unlocked) {
+    const Array array = plain.on_device(to_copy(device, unlocked));
     // NumPy has one type for both.
     for (RegionRequest& request : requests) {
       if (request.into.type == Type::u8 && held_as(array.info().type) == Type::bytes)

@@ -8,18 +8,6 @@ namespace {
 
 PyObject* error_classes = nullptr;  // By code. Never freed.
 
-// Python ends a daemon thread with pthread_exit when it asks for the GIL after the exit has begun.
-[[gnu::noinline]] void park_if_ended(const std::function<void()>& work) {
-  struct Guard {
-    bool ended = true;
-    ~Guard() {
-      while (ended) pause();  // NOLINT(bugprone-infinite-loop)
-    }
-  } guard;
-  work();
-  guard.ended = false;
-}
-
 void lock(PyThreadState* thread) {
   park_if_ended([thread] { PyEval_RestoreThread(thread); });
 }
@@ -37,6 +25,18 @@ void translate(std::exception_ptr thrown) {
 }
 
 }  // namespace
+
+// Python ends a daemon thread with pthread_exit when it asks for the GIL after the exit has begun.
+[[gnu::noinline]] void park_if_ended(const std::function<void()>& work) {
+  struct Guard {
+    bool ended = true;
+    ~Guard() {
+      while (ended) pause();  // NOLINT(bugprone-infinite-loop)
+    }
+  } guard;
+  work();
+  guard.ended = false;
+}
 
 void prepare_calls() {
   error_classes = py::object(py::module_::import("cairn._errors").attr("BY_CODE")).release().ptr();

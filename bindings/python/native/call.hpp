@@ -61,13 +61,18 @@ class Handle {
   auto use(const Work& work) const {
     const std::shared_ptr<Object> object = share();
     return without_gil([&](Unlocked& unlocked) {
-      if constexpr (std::is_invocable_v<Work, Object&, Unlocked&>) {
-        return work(*object, unlocked);
-      } else if constexpr (std::is_void_v<decltype(work(*object))>) {
-        work(*object);
+      const auto call = [&] {
+        if constexpr (std::is_invocable_v<Work, Object&, Unlocked&>) {
+          return work(*object, unlocked);
+        } else {
+          return work(*object);
+        }
+      };
+      if constexpr (std::is_void_v<decltype(call())>) {
+        call();
         return Done{};
       } else {
-        return work(*object);
+        return call();
       }
     });
   }
@@ -98,6 +103,8 @@ class Handle {
   std::shared_ptr<Object> object_;
 };
 
+/// Runs Python code, which must not throw. Like Unlocked, it is safe during exit.
+void park_if_ended(const std::function<void()>& work);
 /// The next item, or null at the end or on a Python exception. Like Unlocked, it is safe during exit.
 PyObject* next_item(PyObject* iterator);
 

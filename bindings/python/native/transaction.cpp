@@ -4,8 +4,8 @@
 
 #include "base/turns.hpp"
 #include "classes.hpp"
-#include "client/cells/cell_map.hpp"
 #include "client/context/at_exit.hpp"
+#include "device.hpp"
 #include "view.hpp"
 
 namespace cairn::python {
@@ -22,7 +22,8 @@ py::object as_buffer(py::handle values) {
 
 void put_copy(Transaction& tx, const std::string& key, const View& view, const Layout& layout) {
   if (view.dense()) return tx.put(key, view.data(), view.size(), layout);
-  tx.put_stream(key, client::source_in_c_order(view.count(), view.cells()), layout);
+  auto [data, type, strides] = view.cells();
+  tx.put_cells(key, view.count(), {data, type, std::move(strides)}, layout);
 }
 
 /// Passes on the buffers of a Python iterator, as a source for Transaction::put_stream.
@@ -87,12 +88,13 @@ class Writing {
     transaction_.close();
   }
 
-  void put(py::handle name, py::handle given, bool copy) {
+  void put(py::handle name, py::handle given, bool copy, py::handle device) {
     const std::string key = to_text(name, "the key");
     const py::object values = as_buffer(given);
     const View view(values, View::read);
     const Layout layout = view.layout();
-    if (copy || !view.dense()) return in_turn([&](Transaction& tx) { put_copy(tx, key, view, layout); });
+    if (copy || !view.dense() || !device.is_none())
+      return in_turn([&](Transaction& tx) { put_copy(tx, key, view, layout); }, device);
     const View& kept = *borrowed_.emplace_back(std::make_unique<View>(values, View::read));
     in_turn([&, data = kept.data(), size = kept.size()](Transaction& tx) {
       tx.put_borrowed(key, data, size, layout);
@@ -132,17 +134,16 @@ class Writing {
       const std::lock_guard turn(turns_);
       tx.put_stream(
           key, [&](void* into, std::size_t room) { return chunks.fill(into, room, unlocked); }, layout);
-      return Done{};
     });
   }
 
-  void put_box(py::handle array, py::handle start, py::handle values) {
+  void put_box(py::handle array, py::handle start, py::handle values, py::handle device) {
     const std::string name = to_text(array, "the array's name");
     const View view(as_buffer(values), View::read);
     const Box box{to_point(start), view.count()};
     auto [data, type, strides] = view.cells();
     const Source cells{data, type, std::move(strides)};
-    in_turn([&](Transaction& tx) { tx.put_box(name, box, cells); });
+    in_turn([&](Transaction& tx) { tx.put_box(name, box, cells); }, device);
   }
 
   void erase(py::handle name) {
@@ -205,9 +206,10 @@ class Writing {
 
  private:
   template <class Work>
-  void in_turn(const Work& work) {
-    transaction_.use([&](Transaction& tx) {
+  void in_turn(const Work& work, py::handle device = Py_None) {
+    transaction_.use([&](Transaction& tx, Unlocked& unlocked) {
       const std::lock_guard turn(turns_);
+      tx.set_device(to_copy(device, unlocked));  // Each turn replaces the last one's.
       work(tx);
     });
   }

@@ -3,6 +3,7 @@
 
 #include "classes.hpp"
 #include "client/cells/cell_map.hpp"
+#include "device.hpp"
 #include "view.hpp"
 
 namespace cairn::python {
@@ -48,7 +49,7 @@ py::bytes read(const VersionHandle& self, py::handle name, py::handle from, py::
   return bytes;
 }
 
-void read_into(const VersionHandle& self, const py::iterable& reads) {
+void read_into(const VersionHandle& self, const py::iterable& reads, py::handle device) {
   std::deque<View> views;
   std::vector<ReadRequest> requests;
   for (const py::handle given : reads) {
@@ -58,10 +59,12 @@ void read_into(const VersionHandle& self, const py::iterable& reads) {
     requests.push_back(
         {to_text(key, "a key"), to_offset(offset), view.data(), view.size(), view.wide_type()});
   }
-  self.use([&](const Version& version) { version.get_many(requests); });
+  self.use([&](const Version& version, Unlocked& unlocked) {
+    version.on_device(to_copy(device, unlocked)).get_many(requests);
+  });
 }
 
-void read_blocks(const VersionHandle& self, const py::dict& outs) {
+void read_blocks(const VersionHandle& self, const py::dict& outs, py::handle device) {
   std::deque<View> views;
   std::vector<BlockRequest> requests;
   requests.reserve(outs.size());
@@ -69,7 +72,9 @@ void read_blocks(const VersionHandle& self, const py::dict& outs) {
     const View& view = views.emplace_back(out, View::write);
     requests.push_back({to_text(key, "a key"), view.count(), view.cells()});
   }
-  self.use([&](const Version& version) { version.get_blocks(requests); });
+  self.use([&](const Version& version, Unlocked& unlocked) {
+    version.on_device(to_copy(device, unlocked)).get_blocks(requests);
+  });
 }
 
 // Fills equal parts of `into`, one from each offset.

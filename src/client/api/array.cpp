@@ -1,6 +1,7 @@
 #include <fmt/ranges.h>
 
 #include "base/text.hpp"
+#include "client/cells/device_reads.hpp"
 #include "client/read/array_reader.hpp"
 
 namespace cairn {
@@ -62,17 +63,24 @@ void Array::read_many(const std::vector<RegionRequest>& requests) const {
 
 std::vector<Box> Array::read_with_gaps(const Box& region, const Target& into) const {
   const RegionRequest request{region, into};
+  if (device_) return std::move(read_many_with_gaps({request}).front());
   return std::move(reader_->read({&request, 1}).front());
 }
 
 std::vector<std::vector<Box>> Array::read_many_with_gaps(const std::vector<RegionRequest>& requests) const {
-  return reader_->read(requests);
+  return device_ ? client::read_to_device(Array(reader_), device_, requests) : reader_->read(requests);
+}
+
+Array Array::on_device(DeviceCopy copy) const {
+  Array same(reader_);
+  same.device_ = std::move(copy);
+  return same;
 }
 
 Array Version::array(std::string_view name) const {
   auto array = client::ArrayReader::open(reader_, name);
   if (!array) fail(Errc::not_found, "{} has no array {}", reader_->name(), quote(name));
-  return Array(std::move(array));
+  return Array(std::move(array)).on_device(device_);
 }
 
 void Version::arrays(std::string_view prefix, const std::function<void(const ArrayInfo&)>& visit) const {

@@ -65,6 +65,14 @@ void Transaction::put_stream(std::string_view key,
   usable(writer_).put_stream(key, source, layout);
 }
 
+void Transaction::put_cells(std::string_view key, const Point& count, const Source& cells,
+                            const Layout& layout) {
+  const Pointer<const void> data(cells.data, client::memory_type(cells.data, cells.type));
+  usable(writer_).put_cells(key, count, cells, typed(data, layout));
+}
+
+DeviceCopy Transaction::set_device(DeviceCopy copy) { return usable(writer_).set_device(std::move(copy)); }
+
 void Transaction::put_box(std::string_view array, const Box& box, const Source& cells) {
   usable(writer_).put_box(array, box, cells);
 }

@@ -1,3 +1,4 @@
+#include "client/cells/device_reads.hpp"
 #include "client/read/version_reader.hpp"
 #include "client/tree/named_files.hpp"
 #include "client/tree/saved_tree.hpp"
@@ -62,6 +63,12 @@ Version Version::stored() const {
   return stored;
 }
 
+Version Version::on_device(DeviceCopy copy) const {
+  Version same = *this;
+  same.device_ = std::move(copy);
+  return same;
+}
+
 const VersionInfo& Version::info() const { return reader_->info(); }
 
 std::optional<BlockInfo> Version::stat(std::string_view key) const {
@@ -94,16 +101,19 @@ void Version::get(std::string_view key, std::uint64_t offset, Pointer<void> into
 }
 
 std::vector<std::byte> Version::get(std::string_view key) const {
+  if (device_) return on_device({}).get(key);
   std::vector<std::byte> bytes(stat(key).value_or(BlockInfo{}).size);
   get(key, 0, bytes.data(), bytes.size());
   return bytes;
 }
 
 void Version::get_many(const std::vector<ReadRequest>& requests) const {
+  if (device_) return client::read_to_device(on_device({}), device_, requests);
   read(*reader_, files_.get(), requests);
 }
 
 void Version::get_blocks(const std::vector<BlockRequest>& requests) const {
+  if (device_) return client::read_to_device(on_device({}), device_, requests);
   read(*reader_, files_.get(), requests);
 }
 

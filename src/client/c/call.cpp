@@ -8,6 +8,7 @@
 static_assert(CAIRN_IO == static_cast<int>(cairn::Errc::io));
 static_assert(CAIRN_U128_BYTES == static_cast<int>(cairn::Type::u128_bytes));
 static_assert(CAIRN_STATE_PRUNED == static_cast<int>(cairn::State::pruned));
+static_assert(CAIRN_TO_DEVICE == static_cast<int>(cairn::Direction::to_device));
 static_assert(CAIRN_DIMENSIONS == cairn::limits::dimensions);
 
 namespace cairn::c {
@@ -50,6 +51,13 @@ cairn_code record_failure() noexcept {
 
 void go_on_if_zero(int answer) {
   if (answer != 0) throw Stopped(fmt::format("a callback stopped the call by returning {}", answer));
+}
+
+DeviceCopy copy_from(cairn_device_copy* copy, void* user) {
+  if (copy == nullptr) return {};
+  return [copy, user](void* to, const void* from, std::size_t size, Direction direction) {
+    go_on_if_zero(copy(to, from, size, static_cast<cairn_direction>(direction), user));
+  };
 }
 
 void fail_null(const char* what) { fail(Errc::invalid, "{} is a null pointer", what); }

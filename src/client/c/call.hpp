@@ -26,6 +26,8 @@ cairn_code guarded(Work&& work) noexcept {
 
 /// Takes what a callback returned, and ends the call with CAIRN_STOPPED unless that is 0.
 void go_on_if_zero(int answer);
+/// Empty for null.
+DeviceCopy copy_from(cairn_device_copy* copy, void* user);
 
 [[noreturn]] void fail_null(const char* what);
 

@@ -1,6 +1,5 @@
 #include "client/c/handles.hpp"
 #include "client/c/section.hpp"
-#include "client/cells/cell_map.hpp"
 
 using namespace cairn;
 using namespace cairn::c;
@@ -99,7 +98,8 @@ cairn_code cairn_put_section(cairn_transaction* transaction, const char* key, co
     if (section->dimensions <= CAIRN_DIMENSIONS)
       layout.shape.assign(section->shape, section->shape + section->dimensions);
     if (!elements.dense()) {
-      of(transaction).put_stream(name, client::source_in_c_order(elements.shape, elements.cells), layout);
+      const auto& [data, type, strides] = elements.cells;
+      of(transaction).put_cells(name, elements.shape, {data, type, strides}, layout);
     } else if (borrow) {
       of(transaction).put_borrowed(name, section->data, elements.size, layout);
     } else {
@@ -119,6 +119,10 @@ cairn_code cairn_put_stream(cairn_transaction* transaction, const char* key, cai
     };
     of(transaction).put_stream(text(key, "the key"), pull, layout_from(layout));
   });
+}
+
+cairn_code cairn_set_device(cairn_transaction* transaction, cairn_device_copy* copy, void* user) {
+  return guarded([&] { of(transaction).set_device(copy_from(copy, user)); });
 }
 
 cairn_code cairn_erase(cairn_transaction* transaction, const char* key) {

@@ -55,6 +55,14 @@ cairn_code cairn_open_version(const cairn_run* run, uint64_t id, cairn_version**
   });
 }
 
+cairn_code cairn_on_device(const cairn_version* version, cairn_device_copy* copy, void* user,
+                           cairn_version** on_device) {
+  return guarded([&] {
+    auto& result = cleared(on_device);
+    result = new cairn_version(of(version).on_device(copy_from(copy, user)));
+  });
+}
+
 void cairn_close_version(cairn_version* version) { delete version; }
 
 const cairn_version_info* cairn_describe_version(const cairn_version* version) {

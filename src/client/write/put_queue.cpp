@@ -158,8 +158,7 @@ void PutQueue::copy(std::string_view key, ByteView bytes, const Layout& layout) 
   copy_dense({std::string(key), layout}, bytes);
 }
 
-void PutQueue::copy_box(std::string index_key, const CellMap& cells, Layout layout) {
-  Piece piece{.key = std::move(index_key), .layout = std::move(layout), .box = true};
+void PutQueue::copy_cells(Piece piece, const CellMap& cells) {
   if (cells.dense()) return copy_dense(std::move(piece), {cells.memory(), cells.end()});
   if (!packs_ || cells.end() < own_frame_bytes)
     return add_copy(std::move(piece), cells.end(), std::bind_front(&CellMap::gather, &cells));
@@ -177,17 +176,14 @@ void PutQueue::borrow(std::string_view key, ByteView bytes, const Layout& layout
   add({std::string(key), layout, Buffer::borrow(bytes), true}, true);
 }
 
-std::uint64_t PutQueue::stream(std::string_view key, const Source& source, const Layout& layout) {
-  const std::size_t frame = format::plan_frames(layout).frame_bytes;
-  Piece piece{std::string(key), layout};
+std::uint64_t PutQueue::stream(Piece piece, const Source& source) {
+  const std::size_t frame = format::plan_frames(piece.layout).frame_bytes;
   std::uint64_t total = 0;
   for (;;) {
     if (streamed_.empty()) streamed_ = Buffer::allocate(limits::frame_bytes);
     std::size_t size = 0;
     for (std::size_t got = 1; got > 0 && size < frame; size += got) {
       got = source(streamed_.data() + size, frame - size);
-      if (got > frame - size)
-        fail(Errc::invalid, "the source of {} gave more than it was asked for", quote(key));
       check_stop(stop_);
     }
     total += size;

@@ -21,11 +21,11 @@ class PutQueue {
   static void check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size);
 
   void copy(std::string_view key, ByteView bytes, const Layout& layout);
-  /// `cells` is the whole box.
-  void copy_box(std::string index_key, const CellMap& cells, Layout layout);
+  /// `piece` starts a block or box, and `cells` is all of that.
+  void copy_cells(Piece piece, const CellMap& cells);
   void borrow(std::string_view key, ByteView bytes, const Layout& layout);
   /// Returns the block's size.
-  std::uint64_t stream(std::string_view key, const Source& source, const Layout& layout);
+  std::uint64_t stream(Piece piece, const Source& source);
   /// No more will be put.
   void close();
 

@@ -22,6 +22,17 @@ constexpr Millis abort_wait = 2s;
 // A shorter wait is only in the statistics.
 constexpr Millis notable_wait = 5s;
 
+class RaisedFlag {
+ public:
+  explicit RaisedFlag(bool& flag) : flag_(flag) { flag_ = true; }
+  ~RaisedFlag() { flag_ = false; }
+  RaisedFlag(const RaisedFlag&) = delete;
+  RaisedFlag& operator=(const RaisedFlag&) = delete;
+
+ private:
+  bool& flag_;
+};
+
 bool decided(const Standing& standing) { return standing.decided(); }
 
 /// Goes on for as long as the home is the same, however slow it is.
@@ -107,7 +118,8 @@ void Writer::check_open() const {
 }
 
 void Writer::check_no_stream() const {
-  if (streaming_) fail(Errc::invalid, "the source of a stream cannot put into {} or commit it", name_);
+  if (streaming_)
+    fail(Errc::invalid, "a copy function or the source of a stream cannot put into {} or commit it", name_);
 }
 
 void Writer::fail_put(std::string_view key) {
@@ -121,6 +133,8 @@ void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, boo
   check_open();
   check_no_stream();
   PutQueue::check(key, layout, bytes.size());
+  if (device_)
+    return add_cells(key, {std::string(key), layout}, SpreadCells::flat(bytes.data(), bytes.size()));
   if (borrow) borrows_ = true;
   try {
     borrow ? intake_.borrow(key, bytes, layout) : intake_.copy(key, bytes, layout);
@@ -134,20 +148,37 @@ void Writer::put_box(std::string_view array, const Box& box, const Source& cells
   check_open();
   check_no_stream();
   commit::check_array_name(array);
-  const format::Region region = format::region_of(box);
-  const Strides strides = checked_strides(region, cells.data, cells.type, cells.strides);
-  if (region.empty()) return;
-  const Order order = order_of(region, strides);
-  // The map is only gathered from.
-  const CellMap map(region, order, size_of(cells.type), region,
-                    static_cast<std::byte*>(const_cast<void*>(cells.data.get())), strides);
+  const auto spread = SpreadCells::of_box(box, cells);
+  if (spread.region.empty()) return;
+  add_cells(array,
+            {.key = format::box_key(array, spread.region),
+             .layout = format::box_layout(spread.region, memory_type(cells.data, cells.type), spread.order),
+             .box = true},
+            spread);
+}
+
+void Writer::put_cells(std::string_view key, const Point& count, const Source& cells, const Layout& layout) {
+  check_open();
+  check_no_stream();
+  const auto spread = SpreadCells::of_block(count, cells);
+  if (spread.region.empty()) return put(key, {}, layout, false);
+  PutQueue::check(key, layout, spread.bytes());
+  add_cells(key, {std::string(key), layout}, spread);
+}
+
+void Writer::add_cells(std::string_view name, Piece piece, const SpreadCells& cells) {
   try {
-    intake_.copy_box(format::box_key(array, region), map,
-                     format::box_layout(region, memory_type(cells.data, cells.type), order));
+    if (device_) return void(stream(std::move(piece), cells.source(device_)));
+    intake_.copy_cells(std::move(piece), cells.map());
   } catch (...) {
-    fail_put(array);
+    fail_put(name);
   }
-  count_put(map.end());
+  count_put(cells.bytes());
+}
+
+DeviceCopy Writer::set_device(DeviceCopy copy) {
+  check_no_stream();
+  return std::exchange(device_, std::move(copy));
 }
 
 void Writer::count_put(std::uint64_t bytes) {
@@ -160,19 +191,25 @@ void Writer::put_stream(std::string_view key, const PutQueue::Source& source, co
   check_open();
   check_no_stream();
   PutQueue::check(key, layout, std::nullopt);
-  const auto counted = [&](void* into, std::size_t capacity) {
+  const auto checked = [&](void* into, std::size_t capacity) {
+    const std::size_t got = source(into, capacity);
+    if (got > capacity) fail(Errc::invalid, "the source of {} gave more than it was asked for", quote(key));
+    return got;
+  };
+  try {
+    PutQueue::check(key, layout, stream({std::string(key), layout}, checked));
+  } catch (...) {
+    fail_put(key);
+  }
+}
+
+std::uint64_t Writer::stream(Piece piece, const PutQueue::Source& source) {
+  const RaisedFlag streaming(streaming_);
+  return intake_.stream(std::move(piece), [&](void* into, std::size_t capacity) {
     const std::size_t got = source(into, capacity);
     count_put(got);
     return got;
-  };
-  streaming_ = true;
-  try {
-    PutQueue::check(key, layout, intake_.stream(key, counted, layout));
-    streaming_ = false;
-  } catch (...) {
-    streaming_ = false;
-    fail_put(key);
-  }
+  });
 }
 
 BaseIndex* Writer::base() {

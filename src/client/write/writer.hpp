@@ -1,6 +1,7 @@
 // One rank's part in one version. Its own thread packs what is put, sends it, and learns the outcome.
 #pragma once
 
+#include "client/cells/spread_cells.hpp"
 #include "client/context/context.hpp"
 #include "client/write/base_index.hpp"
 #include "client/write/put_queue.hpp"
@@ -21,7 +22,9 @@ class Writer {
   std::uint32_t rank() const { return me_.rank; }
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
   void put_stream(std::string_view key, const PutQueue::Source& source, const Layout& layout);
+  void put_cells(std::string_view key, const Point& count, const Source& cells, const Layout& layout);
   void put_box(std::string_view array, const Box& box, const Source& cells);
+  DeviceCopy set_device(DeviceCopy copy);
   /// Null if there is none. Throws once commit has been called.
   BaseIndex* base();
   /// Leaves an entry of the base out of the index, if there is a base.
@@ -65,6 +68,9 @@ class Writer {
   /// Aborts and rethrows the exception being handled, or throws the outcome if the version has ended.
   [[noreturn]] void fail_put(std::string_view key);
 
+  /// `name` is the key or the array.
+  void add_cells(std::string_view name, Piece piece, const SpreadCells& cells);
+  std::uint64_t stream(Piece piece, const PutQueue::Source& source);
   void count_put(std::uint64_t bytes);
 
   void run();
@@ -96,6 +102,7 @@ class Writer {
   std::atomic<bool> in_background_;  ///< A guess, until commit is called.
   std::atomic<bool> borrows_ = false;
   mutable std::atomic<bool> awaited_ = false;
+  DeviceCopy device_;
   bool streaming_ = false;
   bool handed_in_ = false;
   std::uint64_t reported_ = 0;  ///< The room that the coordinator has been told of.

@@ -66,6 +66,7 @@ _Static_assert(AT(struct_size, 0, 8) && AT(step, 8, 8) && AT(time, 16, 8) && AT(
                    AT(room_wait_ms, 56, 8) && AT(refuse_when_full, 64, 8) && AT(agreed_count, 72, 8) &&
                    AT(agreed, 80, 8) && AT(history, 88, 8) && AT(allow_empty, 96, 8),
                "");
+_Static_assert(CAIRN_TO_HOST == 0 && CAIRN_TO_DEVICE == 1, "");
 _Static_assert(CAIRN_HISTORY_CHECK == 0 && CAIRN_HISTORY_TRUST == 1 && CAIRN_HISTORY_BRANCH == 2, "");
 #undef T
 #define T cairn_write_stats
@@ -164,6 +165,8 @@ typedef int32_t cairn_order;
 typedef int cairn_broadcast(char*, int, void*);
 typedef int cairn_source(void*, size_t, size_t*, void*);
 typedef int cairn_block_visitor(const char*, uint64_t, const cairn_layout*, void*);
+typedef int32_t cairn_direction;
+typedef int cairn_device_copy(void*, const void*, size_t, cairn_direction, void*);
 typedef int cairn_sink(const void*, size_t, void*);
 typedef int cairn_array_visitor(const cairn_array_info*, void*);
 typedef int cairn_box_visitor(const cairn_box*, void*);
@@ -188,6 +191,7 @@ cairn_code cairn_put_borrowed(cairn_transaction*, const char*, const void*, size
 cairn_code cairn_put_section(cairn_transaction*, const char*, const cairn_section*, bool);
 cairn_code cairn_put_stream(cairn_transaction*, const char*, cairn_source*, void*, const cairn_layout*);
 cairn_code cairn_put_box(cairn_transaction*, const char*, const cairn_box*, const cairn_cells*);
+cairn_code cairn_set_device(cairn_transaction*, cairn_device_copy*, void*);
 cairn_code cairn_erase(cairn_transaction*, const char*);
 cairn_code cairn_erase_box(cairn_transaction*, const char*, const cairn_box*);
 cairn_code cairn_erase_array(cairn_transaction*, const char*);
@@ -199,6 +203,7 @@ cairn_code cairn_abort(cairn_transaction*, const char*);
 cairn_code cairn_stats(const cairn_transaction*, cairn_write_stats*);
 cairn_code cairn_restart(const cairn_run*, const cairn_participant*, cairn_version**);
 cairn_code cairn_open_version(const cairn_run*, uint64_t, cairn_version**);
+cairn_code cairn_on_device(const cairn_version*, cairn_device_copy*, void*, cairn_version**);
 void cairn_close_version(cairn_version*);
 const cairn_version_info* cairn_describe_version(const cairn_version*);
 cairn_code cairn_stat(const cairn_version*, const char*, uint64_t*, cairn_layout*, bool*);
