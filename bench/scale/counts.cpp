@@ -49,7 +49,7 @@ void write_rank(client::Context& context, Home::Seat& seat, std::uint32_t rank, 
     const format::SegmentRef segment{id, length, placer.place(id, length).value()};
     std::vector<format::ShardRecord> records;
     for (const Buffer& shard : format::cut(segment, bytes))
-      records.push_back(client::shard_record({id, static_cast<std::uint8_t>(records.size())}, shard));
+      records.push_back(client::shard_record(segment, records.size(), shard));
     sender->send(segment, std::move(records), nullptr);
     list.extend(list.add_block(key, {}), list.add_frame(0, length), 0, key.size());
     list.add_segment(segment);

@@ -39,12 +39,30 @@ constexpr std::uint64_t hash_of(const SegmentId& id) { return mix(hash_of(id.pac
 
 /// The slots of a placement group that hold a segment's shards, one each.
 struct Placement {
+  /// Set in `group` if the writer gave up another placement first, whose shards may still lie on nodes.
+  static constexpr std::uint16_t anew_bit = 1U << 15;
+
   std::uint16_t group = 0;
   std::uint16_t slots = 0;  ///< A bit for each slot.
 
+  constexpr std::uint16_t group_number() const { return group & ~anew_bit; }
   constexpr std::uint32_t shards() const { return std::popcount(slots); }
   constexpr std::uint32_t data_shards() const { return shards() - limits::parity_shards; }
   auto operator<=>(const Placement&) const = default;
+};
+
+/// The index of a whole segment that was staged from the archive. It has no parity.
+constexpr std::uint8_t staged_copy = 255;
+constexpr std::uint32_t most_shards = limits::data_shards + limits::parity_shards;
+static_assert((limits::data_shards + 1) * most_shards <= staged_copy);
+
+struct ShardId {
+  SegmentId segment;
+  std::uint8_t index = 0;  ///< See SegmentRef::shard.
+
+  /// Which of its segment's k + 2 shards it is, unless it is a staged copy.
+  constexpr std::uint32_t number() const { return index % most_shards; }
+  auto operator<=>(const ShardId&) const = default;
 };
 
 /// All that is needed to find a segment in either tier.
@@ -70,17 +88,13 @@ struct SegmentRef {
     }
     return std::countr_zero(rest);
   }
+  /// A shard's bytes depend only on its segment, its number and k. The names of a segment that was placed
+  /// anew include k, so shards of any two placements have the same name only if they have the same bytes.
+  constexpr ShardId shard(std::uint32_t number) const {
+    const bool anew = (placement.group & Placement::anew_bit) != 0;
+    return {id, static_cast<std::uint8_t>(number + (anew ? placement.data_shards() * most_shards : 0))};
+  }
   auto operator<=>(const SegmentRef&) const = default;
-};
-
-/// The index of a whole segment that was staged from the archive. It has no parity.
-constexpr std::uint8_t staged_copy = 255;
-
-struct ShardId {
-  SegmentId segment;
-  std::uint8_t index = 0;
-
-  auto operator<=>(const ShardId&) const = default;
 };
 
 constexpr std::uint64_t hash_of(const ShardId& id) { return mix(hash_of(id.segment) + id.index); }

@@ -52,7 +52,7 @@ std::uint32_t checksum_of(std::span<const Fragment> fragments) {
 class Stripe {
  public:
   Stripe(const SegmentRef& segment, const std::vector<Buffer>& parts)
-      : id_(segment.id),
+      : segment_(segment),
         k_(segment.placement.data_shards()),
         shard_bytes_(segment.shard_bytes()),
         fragments_(split(parts, shard_bytes_)) {
@@ -67,7 +67,7 @@ class Stripe {
   void write_header(std::uint32_t offset, const FrameBody& body) {
     const std::uint32_t checksum =
         checksum_of(within(fragments_, offset + frame_header_bytes, body.bytes.size()));
-    const FrameHeader header = frame_header(body, checksum, frame_seed(id_, offset));
+    const FrameHeader header = frame_header(body, checksum, frame_seed(segment_.id, offset));
     for (Fragment& fragment : within(fragments_, offset, frame_header_bytes)) {
       std::copy_n(&header[fragment.offset - offset], fragment.bytes.size(), fragment.bytes.data());
       absorb(fragment);
@@ -78,14 +78,14 @@ class Stripe {
     std::vector<ShardRecord> all(k_ + parity_.size());
     const Buffer headers = Buffer::allocate(all.size() * shard_header_bytes);
     for (std::uint32_t index = 0; index < all.size(); ++index) {
-      const ShardId id{id_, static_cast<std::uint8_t>(index)};
+      const ShardId id = segment_.shard(index);
       const ByteSpan header =
           all[index].emplace_back(headers.slice(index * shard_header_bytes, shard_header_bytes)).span();
       if (index < k_) {
-        write_shard_header(id, shard_bytes_, checksum_of(data_shard(index)), header);
+        write_shard_header(id, shard_bytes_, checksum_of(data_shard(index)), header, segment_);
         for (const Fragment& fragment : data_shard(index)) all[index].push_back(fragment.bytes);
       } else {
-        write_shard_header(id, all[index].emplace_back(parity_[index - k_]), header);
+        write_shard_header(id, all[index].emplace_back(parity_[index - k_]), header, segment_);
       }
     }
     return all;
@@ -109,7 +109,7 @@ class Stripe {
     }
   }
 
-  const SegmentId id_;
+  const SegmentRef segment_;
   const std::uint32_t k_;
   const std::uint32_t shard_bytes_;
   std::vector<Fragment> fragments_;
@@ -146,6 +146,20 @@ std::vector<ShardRecord> SegmentBuilder::cut(const SegmentRef& segment) && {
   Stripe stripe(segment, parts_);
   for (const RawFrame& frame : raw_frames_) stripe.write_header(frame.offset, frame.body);
   return stripe.records();
+}
+
+std::vector<ShardRecord> cut_again(std::span<const ShardRecord> data, const SegmentRef& segment) {
+  std::vector<Buffer> parts;
+  std::size_t left = segment.length;
+  for (const ShardRecord& record : data) {
+    for (const Buffer& part : std::span(record).subspan(1))
+      left -= parts.emplace_back(part.slice(0, std::min(left, part.size()))).size();
+  }
+  require(segment.valid() && left == 0, "a segment is cut again from all of its bytes");
+  const Buffer padding = Buffer::allocate(cut_padding_bytes);
+  std::ranges::copy(zeros, padding.data());
+  parts.push_back(padding.slice(0, segment.placement.data_shards() * segment.shard_bytes() - segment.length));
+  return Stripe(segment, parts).records();
 }
 
 void SegmentBuilder::copy(ByteView bytes) {

@@ -41,4 +41,7 @@ class SegmentBuilder {
   std::size_t copied_ = 0;
 };
 
+/// The k + 2 shards of `segment`, from the data shards of another placement of it. They share those bytes.
+std::vector<ShardRecord> cut_again(std::span<const ShardRecord> data, const SegmentRef& segment);
+
 }  // namespace cairn::format

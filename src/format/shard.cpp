@@ -24,17 +24,19 @@ std::uint32_t seed_of(const ShardId& id) { return static_cast<std::uint32_t>(has
 
 }  // namespace
 
-void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out) {
+void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out, const SegmentRef& segment) {
   require(bytes.size() <= limits::segment_bytes, "a shard is no longer than a segment");
-  write_shard_header(id, bytes.size(), crc32c(bytes), out);
+  write_shard_header(id, bytes.size(), crc32c(bytes), out, segment);
 }
 
-void write_shard_header(const ShardId& id, std::uint32_t length, std::uint32_t checksum, ByteSpan out) {
+void write_shard_header(const ShardId& id, std::uint32_t length, std::uint32_t checksum, ByteSpan out,
+                        const SegmentRef& segment) {
   require(out.size() >= shard_header_bytes, "there is room for a shard's header");
   std::fill_n(out.data(), shard_header_bytes, std::byte{0});
   store_fields(out.data(), magic, shard_version, id.index);
   store_id(&out[id_at], id.segment);
-  store_fields(&out[length_at], length, crc32c_combine(seed_of(id), checksum, length));
+  store_fields(&out[length_at], length, crc32c_combine(seed_of(id), checksum, length), segment.length,
+               segment.placement.group, segment.placement.slots);
   store(&out[header_checksum_at], crc32c(out.first(header_checksum_at)));
 }
 
@@ -47,7 +49,9 @@ ShardHeader read_shard_header(ByteView record) {
   check_version("a shard", load<std::uint8_t>(&record[shard_version_at]), shard_version);
   ShardHeader header;
   header.id = {load_id(&record[id_at]), load<std::uint8_t>(&record[index_at])};
-  load_fields(&record[length_at], header.length, header.checksum);
+  auto& [id, length, placement] = header.segment;
+  id = header.id.segment;
+  load_fields(&record[length_at], header.length, header.checksum, length, placement.group, placement.slots);
   if (header.length > limits::segment_bytes) {
     fail(Errc::corrupt, "a shard claims {} bytes, more than any segment has", header.length);
   }

@@ -13,12 +13,15 @@ struct ShardHeader {
   ShardId id;
   std::uint32_t length = 0;    ///< Of the bytes after the header.
   std::uint32_t checksum = 0;  ///< Of those bytes, seeded by the ID.
+  /// What repair goes by while the version has no index. Not valid in a staged copy, nor up to release 0.4.0.
+  SegmentRef segment;
 };
 
 /// Writes the header for `bytes` into the first shard_header_bytes of `out`.
-void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out);
+void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out, const SegmentRef& segment = {});
 /// The same for `length` bytes whose crc32c, with no seed, is known.
-void write_shard_header(const ShardId& id, std::uint32_t length, std::uint32_t checksum, ByteSpan out);
+void write_shard_header(const ShardId& id, std::uint32_t length, std::uint32_t checksum, ByteSpan out,
+                        const SegmentRef& segment);
 /// Checks only the header, at the start of `record`. Throws Corrupt, or Refused for a newer format.
 ShardHeader read_shard_header(ByteView record);
 /// Checks that `record` is exactly one header and its bytes. Throws as above.
@@ -41,7 +44,7 @@ constexpr std::uint64_t footprint_of(const SegmentRef& segment) {
 constexpr std::uint64_t shard_sum_of(const SegmentRef& segment) {
   std::uint64_t sum = 0;
   for (std::uint32_t index = 0; index < segment.placement.shards(); ++index)
-    sum += hash_of(ShardId{segment.id, static_cast<std::uint8_t>(index)});
+    sum += hash_of(segment.shard(index));
   return sum;
 }
 

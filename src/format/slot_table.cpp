@@ -15,7 +15,8 @@ using Row = std::pair<std::uint16_t, std::vector<SlotBytes>>;
 }  // namespace
 
 void SlotTable::add(const SegmentRef& segment) {
-  std::vector<SlotBytes>& slots = groups.try_emplace(segment.placement.group, group_slots).first->second;
+  std::vector<SlotBytes>& slots =
+      groups.try_emplace(segment.placement.group_number(), group_slots).first->second;
   const SlotBytes shard{segment.shard_bytes(), disk_bytes(segment.shard_bytes())};
   for (std::uint32_t rest = segment.placement.slots; rest != 0; rest &= rest - 1)
     slots[std::countr_zero(rest)] += shard;
@@ -30,7 +31,7 @@ void SlotTable::add(const SlotTable& other) {
 }
 
 SlotBytes SlotTable::in(const Placement& placement) const {
-  const auto group = groups.find(placement.group);
+  const auto group = groups.find(placement.group_number());
   SlotBytes sum;
   for (std::uint32_t rest = placement.slots; group != groups.end() && rest != 0; rest &= rest - 1)
     sum += group->second[std::countr_zero(rest)];

@@ -117,7 +117,7 @@ void DiskSet::forget_conflicting_copies() {
     for (auto twice = ids.begin(); (twice = std::adjacent_find(twice, ids.end())) != ids.end(); ++twice) {
       std::set<std::uint32_t> checksums;
       for (const auto& disk : disks_) {
-        if (const auto checksum = disk->checksum_of(*twice)) checksums.insert(*checksum);
+        if (const auto header = disk->header_of(*twice)) checksums.insert(header->checksum);
       }
       if (checksums.size() < 2) continue;
       for (const auto& disk : disks_) disk->forget(*twice);
@@ -256,6 +256,13 @@ std::vector<format::ShardId> DiskSet::inventory(TxnId txn) const {
   std::vector<format::ShardId> all;
   for (const ShardStore* disk : working()) std::ranges::copy(disk->inventory(txn), std::back_inserter(all));
   return all;
+}
+
+std::optional<format::ShardHeader> DiskSet::header_of(const format::ShardId& id) const {
+  for (const ShardStore* disk : working()) {
+    if (const auto header = disk->header_of(id)) return header;
+  }
+  return std::nullopt;
 }
 
 std::vector<std::uint32_t> DiskSet::find(const std::vector<format::ShardId>& ids) const {

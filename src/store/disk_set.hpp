@@ -31,6 +31,7 @@ class DiskSet {
   bool holds(const format::ShardId& id) const;
   /// These leave out failed disks, and the failure of one counts as damage, so that its shards are rebuilt.
   std::vector<format::ShardId> inventory(TxnId txn) const;
+  std::optional<format::ShardHeader> header_of(const format::ShardId& id) const;
   /// The places in `ids` of those that it holds.
   std::vector<std::uint32_t> find(const std::vector<format::ShardId>& ids) const;
   /// The same for those that it may have on a disk that has failed, or that cannot read them.

@@ -38,7 +38,7 @@ void Reader::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t
   done(std::move(refusal));
 }
 
-std::optional<std::uint32_t> Reader::read_checksum(const format::ShardId& id) const {
+std::optional<format::ShardHeader> Reader::read_header(const format::ShardId& id) const {
   FileName name;
   std::uint64_t offset = 0;
   {
@@ -48,13 +48,13 @@ std::optional<std::uint32_t> Reader::read_checksum(const format::ShardId& id) co
     name = place->file->name;
     offset = place->entry().offset();
   }
-  auto checksum = attempt([&] {
+  auto header = attempt([&] {
     const Buffer page = Buffer::allocate(page_bytes);
     const std::size_t bytes = state_.disk->open(name.text(), Access::read)->read(page.span(), offset);
     toggle_header_mask(page.span(), name, offset);
-    return format::read_shard_header(page.slice(0, bytes)).checksum;
+    return format::read_shard_header(page.slice(0, bytes));
   });
-  return checksum.ok() ? std::optional(checksum.value()) : std::nullopt;
+  return header.ok() ? std::optional(header.value()) : std::nullopt;
 }
 
 Result<Buffer> Reader::serve(const Request& request) {

@@ -13,7 +13,7 @@ class Reader {
   void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
             Priority priority, Callback<Buffer> done);
   /// As ShardStore::checksum_of. Call it without the state's lock.
-  std::optional<std::uint32_t> read_checksum(const format::ShardId& id) const;
+  std::optional<format::ShardHeader> read_header(const format::ShardId& id) const;
   void finish() { small_reads_.finish(); }
 
  private:

@@ -91,8 +91,8 @@ bool ShardStore::may_have(const format::ShardId& id) const {
   return impl_->state.holdings.may_have(id);
 }
 
-std::optional<std::uint32_t> ShardStore::checksum_of(const format::ShardId& id) const {
-  return impl_->reader.read_checksum(id);
+std::optional<format::ShardHeader> ShardStore::header_of(const format::ShardId& id) const {
+  return impl_->reader.read_header(id);
 }
 
 void ShardStore::forget(const format::ShardId& id) {

@@ -93,8 +93,8 @@ class ShardStore {
   std::optional<std::uint32_t> length_of(const format::ShardId& id) const;
   /// Also true of a shard that it cannot read, or that may lie in a part of a file that it cannot read.
   bool may_have(const format::ShardId& id) const;
-  /// From its header, so it waits for the disk. Empty if that cannot be read.
-  std::optional<std::uint32_t> checksum_of(const format::ShardId& id) const;
+  /// It waits for the disk. Empty if the header cannot be read.
+  std::optional<format::ShardHeader> header_of(const format::ShardId& id) const;
   /// Counts the shard as damaged and erases it, so that it can be put again.
   void forget(const format::ShardId& id);
   /// The transaction's durable data and parity shards.

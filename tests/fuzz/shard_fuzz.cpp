@@ -20,7 +20,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   require(whole.ok() || whole.code() == Errc::corrupt || whole.code() == Errc::refused, "errors are clean");
   if (!read.ok()) return 0;
 
-  write_shard_header(header.id, input.subspan(shard_header_bytes), record);
+  write_shard_header(header.id, input.subspan(shard_header_bytes), record, header.segment);
   const ShardHeader written = check_shard(record);
   require(written.id == header.id, "a header keeps its ID");
   require(whole.ok() == (written.length == header.length && written.checksum == header.checksum),

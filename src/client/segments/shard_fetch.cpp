@@ -99,13 +99,9 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
   const std::uint32_t start = index * range_.segment.shard_bytes() + span.begin - range_.offset;
   shard.asked = span;
   shard.bytes = {};
-  const protocol::ReadShard request{{range_.segment.id, static_cast<std::uint8_t>(index)},
-                                    span.begin,
-                                    span.end - span.begin,
-                                    options_.priority,
-                                    options_.verify,
-                                    options_.may_redirect,
-                                    options_.verify};
+  const protocol::ReadShard request{
+      range_.segment.shard(index), span.begin,     span.end - span.begin, options_.priority, options_.verify,
+      options_.may_redirect,       options_.verify};
   const NodeId node = map_->holders(range_.segment, index)[shard.holder];
   const Wait wait{.silence = options_.silence};
   const Buffer place = placed ? whole_.slice(start, request.length) : Buffer();

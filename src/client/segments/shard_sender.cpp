@@ -11,9 +11,10 @@ constexpr Millis slow_penalty = 5s;
 
 }  // namespace
 
-format::ShardRecord shard_record(const format::ShardId& id, const Buffer& bytes) {
+format::ShardRecord shard_record(const format::SegmentRef& segment, std::uint32_t number,
+                                 const Buffer& bytes) {
   const Buffer header = Buffer::allocate(format::shard_header_bytes);
-  format::write_shard_header(id, bytes, header.span());
+  format::write_shard_header(segment.shard(number), bytes, header.span(), segment);
   return {header, bytes};
 }
 

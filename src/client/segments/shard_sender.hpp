@@ -13,7 +13,8 @@
 namespace cairn::client {
 
 /// A shard's header and bytes, as the body of a PutShard.
-format::ShardRecord shard_record(const format::ShardId& id, const Buffer& bytes);
+format::ShardRecord shard_record(const format::SegmentRef& segment, std::uint32_t number,
+                                 const Buffer& bytes);
 
 class ShardSender : public std::enable_shared_from_this<ShardSender> {
  public:

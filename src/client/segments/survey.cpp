@@ -10,7 +10,7 @@ constexpr std::size_t segments_per_round = 2048;
 void Survey::add(const format::SegmentRef& segment, bool shards, std::span<const NodeId> copy_on) {
   gathered_.push_back({segment});
   for (std::uint32_t index = 0; shards && index < segment.placement.shards(); ++index) {
-    const format::ShardId id{segment.id, static_cast<std::uint8_t>(index)};
+    const format::ShardId id = segment.shard(index);
     const auto holders = map_->holders(segment, index);
     for (const NodeId node : holders) look_on(node, id, node == holders.front());
   }
@@ -44,19 +44,19 @@ void Survey::settle() {
     }
     for (const std::uint32_t place : found.value().doubtful) {
       Finding& finding = findings[question.subjects.at(place).finding];
-      const std::uint8_t index = question.request.shards[place].index;
-      if (index == format::staged_copy) continue;
-      finding.doubtful |= 1U << index;
+      const format::ShardId& id = question.request.shards[place];
+      if (id.index == format::staged_copy) continue;
+      finding.doubtful |= 1U << id.number();
       finding.doubting.insert(to.first);
     }
     for (const std::uint32_t place : found.value().held) {
       const Subject& subject = question.subjects.at(place);
       Finding& finding = findings[subject.finding];
-      if (const std::uint8_t index = question.request.shards[place].index; index == format::staged_copy) {
+      if (const format::ShardId& id = question.request.shards[place]; id.index == format::staged_copy) {
         finding.copy = true;
       } else {
-        finding.held |= 1U << index;
-        if (subject.in_place) finding.in_place |= 1U << index;
+        finding.held |= 1U << id.number();
+        if (subject.in_place) finding.in_place |= 1U << id.number();
       }
     }
   }

@@ -13,8 +13,8 @@ void restamp(ClusterMap& map) {
 }  // namespace
 
 std::span<const NodeId> ClusterMap::holders(const format::SegmentRef& segment, std::uint32_t shard) const {
-  if (segment.placement.group >= groups.size()) return {};
-  const Group& group = groups[segment.placement.group];
+  if (segment.placement.group_number() >= groups.size()) return {};
+  const Group& group = groups[segment.placement.group_number()];
   const std::uint32_t slot = segment.slot_of(shard);
   return slot < group.size() ? std::span(group[slot]) : std::span<const NodeId>();
 }

@@ -15,7 +15,7 @@ void HoldingSet::add(const Holding& holding) {
   Joined given{holding.placement.slots};
   for (const Holder& holder : holding.holders) given.holders.at(holder.slot) = holder;
 
-  std::vector<Joined>& group = groups_[holding.placement.group];
+  std::vector<Joined>& group = groups_[holding.placement.group_number()];
   const auto fitting = std::ranges::find_if(group, std::bind_front(&Joined::agrees_with, &given));
   Joined& into = fitting != group.end() ? *fitting : group.emplace_back();
   into.slots |= given.slots;

@@ -33,13 +33,10 @@ ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
   if (!segment.valid()) fail(Errc::invalid, "the segment is not a possible one");
   const auto map = links.map();
   if (map->groups.empty()) fail(Errc::unavailable, "this node does not yet know where shards are");
-  const auto id_of = [&](std::size_t index) {
-    return format::ShardId{segment.id, static_cast<std::uint8_t>(index)};
-  };
   const std::uint32_t length = segment.shard_bytes();
   std::map<std::uint32_t, std::future<Result<Buffer>>> replies;
   for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
-    const ReadShard request{id_of(index), 0, length, Priority::background, true};
+    const ReadShard request{segment.shard(index), 0, length, Priority::background, true};
     if (const auto holders = map->holders(segment, index); !holders.empty())
       replies[index] = links.pull(holders.front(), request, length, {});
   }
@@ -63,7 +60,7 @@ ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
     const NodeId holder = map->holders(segment, index).front();
     const Result<Done> replaced = links
                                       .start(holder, client::Lane::bulk_write, ReplaceShard{}, {},
-                                             client::shard_record(id_of(index), right[index]))
+                                             client::shard_record(segment, index, right[index]))
                                       .get();
     spdlog::warn("node {} held a wrong shard {} of a segment in {}: {}", holder, index,
                  object_name(segment.id.pack), replaced.ok() ? "it is replaced" : replaced.failure().message);

@@ -73,8 +73,7 @@ void PackReader::ask_ahead() {
     }
     const std::uint32_t length =
         std::min(segment.shard_bytes(), segment.length - unasked_shard_ * segment.shard_bytes());
-    const protocol::ReadShard request{
-        {segment.id, static_cast<std::uint8_t>(unasked_shard_)}, 0, length, Priority::background};
+    const protocol::ReadShard request{segment.shard(unasked_shard_), 0, length, Priority::background};
     asked_.push_back(
         {unasked_, length,
          links_.pull(map->holders(segment, unasked_shard_).front(), request, length, shard_wait)});

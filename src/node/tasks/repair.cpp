@@ -84,7 +84,7 @@ std::vector<Buffer> rebuild_from_shards(Resources& node, const commit::ClusterMa
   sources.resize(needed);
   std::map<std::uint8_t, std::future<Result<Buffer>>> replies;
   for (const std::uint8_t index : sources) {
-    const ReadShard request{{segment.id, index}, 0, segment.shard_bytes(), Priority::background};
+    const ReadShard request{segment.shard(index), 0, segment.shard_bytes(), Priority::background};
     replies[index] = node.links().pull(map.holders(segment, index).front(), request, request.length, wait);
   }
   std::vector<Buffer> shards(segment.placement.shards());
@@ -133,7 +133,7 @@ void send(client::Links& links, Budget& sending, Mending& mending, const std::ve
   for (auto shard = shards.begin(); const Gap& gap : mending.gaps) {
     mending.replies.push_back(
         links.start(gap.node, Lane::bulk_write, PutShard{Priority::background}, wait,
-                    client::shard_record({mending.segment.id, gap.index}, (shard++)->holding(share))));
+                    client::shard_record(mending.segment, gap.index, (shard++)->holding(share))));
   }
 }
 

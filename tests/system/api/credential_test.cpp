@@ -159,7 +159,7 @@ TEST_F(Scoped, AReaderHasNoShardReplacedByDescribingASegmentThatTheIndexLacks) {
   shards.back().data()[0] ^= std::byte{1};
   for (std::size_t index = 0; index < shards.size(); ++index) {
     call(owner, PutShard{}, owner.links.map()->holders(segment, index).front(),
-         client::shard_record({segment.id, static_cast<std::uint8_t>(index)}, shards[index]))
+         client::shard_record(segment, index, shards[index]))
         .value();
   }
   Session& reader = holder(Access::read, mine);
@@ -173,7 +173,7 @@ TEST_F(Scoped, AVersionFailsIfItsShardsNamesAreTakenByOtherBytes) {
   for (NodeId node = 0; node < owner.links.size(); ++node) {
     for (std::uint8_t index = 0; index < limits::data_shards + limits::parity_shards; ++index) {
       call(owner, PutShard{}, node,
-           client::shard_record({{{txn, 0, commit::nonces_per_block}}, index},
+           client::shard_record({{{txn, 0, commit::nonces_per_block}}}, index,
                                 Buffer::copy_of(bytes_of("other"))))
           .value();
     }
