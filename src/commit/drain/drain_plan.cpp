@@ -1,5 +1,6 @@
 #include "commit/drain/drain_plan.hpp"
 
+#include "commit/drain/overtaking.hpp"
 #include "commit/protocol/timing.hpp"
 
 namespace cairn::commit {
@@ -7,6 +8,7 @@ namespace {
 
 constexpr std::size_t most_draining = 4;
 constexpr std::size_t most_small_draining = 8;
+constexpr std::size_t most_tried_drains = 64;
 constexpr std::size_t most_passed_over = 256;
 constexpr std::size_t most_published = 64;
 constexpr std::size_t most_compared = 256;
@@ -102,8 +104,10 @@ void DrainPlan::drain_data(bool repairing) {
   std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
   std::erase_if(drained_, settled);
   std::erase_if(unwhole_, settled);
+  std::erase_if(failing_, settled);
   std::erase_if(*begun_, settled);
   std::erase_if(held_, [this](TxnId txn) { return !draining_.contains(txn); });
+  giving_way_ = giving_way(state_.ledger, unreadable());
 
   // A large version starts when the one before nears its end, but is held while that one fills the archive's
   // link. So the link stays full, and the version that frees room first has it alone. Small ones cost only
@@ -117,6 +121,9 @@ void DrainPlan::drain_data(bool repairing) {
   // An archive that takes uploads only to reject them would keep the links full, just when the buffer has the
   // only copy.
   const Millis rest = repairing && meter_.wasteful() ? timing::drain_gives_way : 0ms;
+  // Those that fail may all be unreadable, which only a later one's success can show.
+  const bool tries_more = draining_.size() >= most_draining && draining_.size() < most_tried_drains &&
+                          state_.roster.map().down_nodes().size() > 1;
   Lane large{most_draining};
   Lane small{most_small_draining};
   std::size_t passed_over = 0;
@@ -137,11 +144,11 @@ void DrainPlan::drain_data(bool repairing) {
       draining_.erase(txn);
       drained_.insert(txn);
       meter_.settle(record.totals.stored_bytes);
-    } else if (spread.trouble().code != Errc::lost) {
-      lane.places -= lane.places > 0 ? 1 : 0;
+    } else if (spread.trouble().code != Errc::lost && !giving_way_.contains(txn)) {
+      const bool well = spread.trouble().ok();
+      lane.places -= lane.places > 0 && (well || !tries_more) ? 1 : 0;
       if (is_small) continue;
       lane.bytes += record.totals.stored_bytes;
-      const bool well = spread.trouble().ok();
       const bool ending = spread.mostly_done() || (spread.all_started() && meter_.nearly_sent(lane.bytes));
       lane.open &= !held_.contains(txn) && (!well || ending);
       lane.holds |= well && meter_.link_is_full();
@@ -151,20 +158,41 @@ void DrainPlan::drain_data(bool repairing) {
 
 void DrainPlan::start_draining(const Record& record, bool held) {
   if (held) held_.insert(record.txn);
-  const auto make =
-      [this, txn = record.txn, fresh = begun_->insert(record.txn).second, doubted = false,
-       tried = std::set<std::pair<std::uint32_t, std::uint32_t>>()](const Portion& portion) mutable {
-        const bool first_try = fresh && tried.emplace(portion.stretch.number, portion.part).second;
-        const auto spread = draining_.find(txn);
-        doubted |= spread != draining_.end() && spread->second.has_failed_with(Errc::corrupt);
-        return DrainTask{{.root = portion.root, .stretch = portion.stretch},
-                         portion.part,
-                         portion.parts,
-                         held_.contains(txn),
-                         first_try || doubted,
-                         state_.ledger.cluster().log_position};
-      };
+  // By share, whether its last try began while a later version was waiting for this one.
+  using Tried = std::map<std::pair<std::uint32_t, std::uint32_t>, bool>;
+  const auto make = [this, txn = record.txn, fresh = begun_->insert(record.txn).second, doubted = false,
+                     tried = Tried()](const Portion& portion) mutable {
+    const auto [awaited, untried] = tried.try_emplace({portion.stretch.number, portion.part});
+    if (std::exchange(awaited->second, is_awaited(txn))) failing_.insert(txn);
+    const auto spread = draining_.find(txn);
+    doubted |= spread != draining_.end() && spread->second.has_failed_with(Errc::corrupt);
+    return DrainTask{{.root = portion.root, .stretch = portion.stretch},
+                     portion.part,
+                     portion.parts,
+                     held_.contains(txn),
+                     (fresh && untried) || doubted,
+                     state_.ledger.cluster().log_position};
+  };
   draining_.try_emplace(record.txn, record, state_.roster.up_nodes().size(), make);
+}
+
+bool DrainPlan::is_awaited(TxnId txn) const {
+  const Record& record = state_.ledger.at(txn);
+  return std::ranges::any_of(drained_, [&](TxnId drained) {
+    const Record& later = state_.ledger.at(drained);
+    return later.version > record.version && later.run == record.run;
+  });
+}
+
+std::set<TxnId> DrainPlan::unreadable() const {
+  std::set<TxnId> txns;
+  const bool nodes_are_down = !failing_.empty() && !state_.roster.map().down_nodes().empty();
+  for (const auto& [txn, spread] : draining_) {
+    if (spread.has_failed_with(Errc::lost) ||
+        (nodes_are_down && failing_.contains(txn) && spread.has_failed_with(Errc::unavailable)))
+      txns.insert(txn);
+  }
+  return txns;
 }
 
 // The check runs beside the version's own uploads, once all before it in its run are in the archive.
@@ -176,15 +204,18 @@ void DrainPlan::check_borrowed() {
     if (left == 0) break;
     const Record& record = state_.ledger.at(txn);
     const bool drained = drained_.contains(txn);
+    bool in_archive = drained;
     if (drained || draining_.contains(txn)) {
       --left;
       // A commit that an upgrade has displaced has its base in another run.
       const Record* base = record.base ? state_.ledger.find(record.base->txn) : nullptr;
-      const bool lent = base == nullptr || base->run == record.run || base->state != State::committed;
+      const bool lent = base == nullptr || base->state != State::committed ||
+                        (base->run == record.run && !giving_way_.contains(base->txn));
       const bool checked = lent && !held_up.contains(record.run) && pack_audit_.checked_borrowed(record);
       if (drained && !checked) unchecked_.insert(txn);
+      in_archive &= lent;
     }
-    if (!drained) held_up.insert(record.run);
+    if (!in_archive && !giving_way_.contains(txn)) held_up.insert(record.run);
   }
 }
 
@@ -202,6 +233,7 @@ void DrainPlan::start_publishing() {
     if (archive_failed_ || seen == drained_.size() || published_.size() == most_published) break;
     const Record& record = ledger.at(txn);
     seen += drained_.count(txn);
+    if (giving_way_.contains(txn)) continue;
     if (!drained_.contains(txn) || unchecked_.contains(txn)) held_up.insert(record.run);
     if (held_up.contains(record.run)) continue;
     published_.emplace_back(record).state = State::persisted;
@@ -213,6 +245,7 @@ void DrainPlan::start_publishing() {
   if (!appending_ && checked_ && !archive_failed_) return;
   for (Record& record : published_) record.published = record.revision;
   payload.records = published_;
+  payload.places = places_to_keep(ledger, published_);
   log_repair_.fill(payload);
   if (takes_older_) payload.copies = oldest_logged(ledger);
   publishing_ =

@@ -40,6 +40,8 @@ class DrainPlan {
  private:
   void drain_data(bool repairing);
   void start_draining(const Record& record, bool held);
+  bool is_awaited(TxnId txn) const;
+  std::set<TxnId> unreadable() const;
   void check_borrowed();
   void start_publishing();
   void finish_publishing(const TaskResult& result);
@@ -48,6 +50,8 @@ class DrainPlan {
   std::map<TxnId, Spread> draining_;
   std::set<TxnId> held_;  ///< Those of them that may not upload yet.
   std::set<TxnId> drained_;
+  std::set<TxnId> failing_;     ///< A share of each has failed since the archive took a later version.
+  std::set<TxnId> giving_way_;  ///< See overtaking.hpp.
   /// The unpersisted versions of which some packs may be in the archive. Empty before the first advance.
   std::optional<std::set<TxnId>> begun_;
   std::set<TxnId> unchecked_;  ///< Those of them whose borrowed packs have yet to be checked.

@@ -53,6 +53,11 @@ Answer ArchivedCatalog::answer(const Query& query) const try {
          gap_->describe());
   }
   if (gap_ && has_nameless_packs_) check_whole(query, answer);
+  if (is_one_of<query::Newest, query::Next, query::Open>(query) && !answer.records.empty() &&
+      answer.records.front().state == State::committed) {
+    fail(Errc::unavailable, "{} is committed, but not yet in the archive, as nodes that hold it were down",
+         name_of(answer.records.front()));
+  }
   return answer;
 } catch (const Refused&) {
   // The marks may only stand for what the gap could have held.

@@ -25,7 +25,9 @@ std::string Remains::Gap::describe() const {
 void Remains::skip(std::uint64_t next) {
   // The first entry records nothing.
   const std::uint64_t first = std::max<std::uint64_t>(std::exchange(log_position, next), 1);
-  if (first < next) gap = Gap{first, next, archived.size()};
+  if (first >= next) return;
+  gap = Gap{first, next, archived.size()};
+  places.clear();
 }
 
 void Remains::allow_for(const Survivors& survivors) {
@@ -113,7 +115,8 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   if (gap) {
     gap->pruned.insert(parsed.unswept.begin(), parsed.unswept.end());
     for (const Record& record : parsed.records) {
-      if (parsed.persists(record)) gap->known_from.try_emplace(record.run, record.version);
+      if (parsed.persists(record) && std::ranges::count(parsed.places, record.txn, &Record::txn) == 0)
+        gap->known_from.try_emplace(record.run, record.version);
     }
   }
   for (const auto* records : {&parsed.records, &parsed.copies}) {
@@ -121,6 +124,7 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
       if (record.revision > 1) last_revised[record.txn] = incarnation;
     }
   }
+  for (const Record& record : parsed.places) places[record.txn] = {incarnation, record};
   std::ranges::move(parsed.records, std::back_inserter(archived));
   std::ranges::move(parsed.copies, std::back_inserter(archived));
   if (newcomer && !gap && parsed.whole_from > 0) forget_before_newcomer();
@@ -301,6 +305,7 @@ std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains) {
     }
   };
   for (const auto& [incarnation, record] : remains.testimonies) attest(incarnation, record);
+  for (const auto& [txn, place] : remains.places) attest(place.incarnation, place.record);
   // A survivor may be of a write that was never acknowledged, and was then made again with another index.
   std::map<TxnId, std::uint32_t> noted;
   for (const auto& [order, record] : attested)
@@ -309,9 +314,10 @@ std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains) {
     if (record.revision > noted[record.txn]) attest(survivors.incarnation, record);
   }
   for (const auto& [order, record] : attested) {
-    // A run is persisted in order, so this one's entry was in the gap, and the testimony is out of date.
+    // Later entries keep no place for it, so its own was in the gap, and the testimony is out of date.
     const bool passed = remains.gap && remains.gap->known_from.contains(record->run) &&
-                        remains.gap->may_hide(record->run, record->version);
+                        remains.gap->may_hide(record->run, record->version) &&
+                        !remains.places.contains(record->txn);
     passed ? passed_over.push_back(record) : take(*record);
   }
   if (remains.gap) allow_for_gap(remains, latest);

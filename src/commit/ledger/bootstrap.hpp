@@ -21,6 +21,8 @@ struct Settled {
 struct Remains {
   std::vector<Record> archived;  ///< From the archive's log, in its order.
   std::vector<NodeInventory> testimonies;
+  std::map<TxnId, NodeInventory>
+      places;                        ///< Those that the log has kept since its last gap. They count as notes.
   Incarnation last_incarnation = 0;  ///< The last in the log before this one.
   std::uint64_t log_position = 0;
   bool superseded = false;    ///< The log has another cluster of this incarnation or a later one.

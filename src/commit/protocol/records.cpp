@@ -64,6 +64,12 @@ LogPayload parse_log_payload(std::string_view bytes) {
       fail(Errc::corrupt, "the archive's log shows {} as {}", name_of(record), name_of(record.state));
     }
   }
+  for (const Record& record : payload.places) {
+    check(record);
+    if (record.state != State::committed)
+      fail(Errc::corrupt, "the archive's log keeps a place for {}, which is {}", name_of(record),
+           name_of(record.state));
+  }
   return payload;
 }
 

@@ -264,6 +264,9 @@ struct LogPayload {
   std::set<Fence> fences;
   std::map<std::string, std::string> owners;  ///< Of their runs.
   std::optional<Ancestors> ancestors;         ///< Its catalog's. Up to 0.4.0 there were none.
+  /// All versions that were unpersisted before this entry, and lie below a persisted one of their run. It
+  /// leaves out those that it persists in their turn.
+  std::vector<Record> places;
 
   /// Whether this is the entry in which that one of its records becomes persisted.
   bool persists(const Record& record) const {

@@ -1,0 +1,30 @@
+# A version that cannot be read lets later ones pass
+
+## The problem
+
+With three nodes down before a version's drain, that version cannot be read until they return. Later versions, written to the other nodes, committed and
+even drained. But a run was persisted in ID order, so none of them was persisted or could be evicted. The buffer filled, and the job stopped
+for the sake of a checkpoint that it no longer needed.
+
+## Options
+
+These were judged by reading; only the last was built.
+
+| Option | For | Against |
+|---|---|---|
+| Skip it, and log nothing | No new format | A reader of the archive is told that the version does not exist, and later sees it appear below one that it has read. If the later one is unfit, a restart takes an older version |
+| Log it as persisted with a loss, like one whose packs were purged | The mend and the keeping exist already | A prune could delete a version that never was persisted, `recover` would not judge it, and every message would blame the archive |
+| Log it as lost, and take that back with a higher revision | No new field | A recovery believes the log, and would give up a version whose nodes are back |
+| **Keep its place in the log,** and leave it `committed` in the catalog | Eviction, pruning, repair and `recover` treat it as before. A recovery reads the place like a node's note | A new field |
+
+## Details
+
+**Every entry repeats the places.** So the catalog needs no record of what was logged, a new coordinator works them out from the records, and a gap
+or a mended log loses none.
+
+**A trap.** After a gap, a reader takes the first version that is persisted as proof that no higher one is missing. A late version would break that: with 3 in the
+gap and 1 persisted after it, the reader would have called 1 the newest. So the entry that persists a late version still has its place, and such a version proves nothing.
+
+**When a version counts as unreadable.** A share that fails only says "unavailable", whether the buffer or the archive was at fault. Passing is safe at any time, but scripts
+persist the newest version and then count on the older ones, so it should be rare. A version gives way if a share says that data is lost, or if nodes are down and a
+try has failed that began after a later version had drained, which shows that the archive works. The first rule was "has failed twice". With one node down, that would have let versions pass each other at the end of any outage.

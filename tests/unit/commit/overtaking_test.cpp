@@ -1,0 +1,62 @@
+#include "commit/drain/overtaking.hpp"
+
+#include <gmock/gmock.h>
+
+#include "commit/ledger/archived_catalog.hpp"
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+/// Versions 1 to 4 are committed, and 2 is an heir of 1.
+class Overtaking : public testing::Test {
+ protected:
+  Overtaking() {
+    for (VersionId version = 1; version <= 4; ++version) {
+      Record record{txn_of(version), "r", version, "job", 0, 1, State::committed, version};
+      record.root = {{{{record.txn}}, 100, Rig::everywhere}, 0, 100};
+      record.revision = 1;
+      if (version == 2) record.base = Base{1, txn_of(1)};
+      ledger.save(record);
+    }
+    remains.take(0, "");
+  }
+
+  /// Returns the entry's payload.
+  std::string persist(const std::vector<VersionId>& versions) {
+    LogPayload payload{.founding = 7};
+    for (const VersionId version : versions)
+      payload.records.emplace_back(ledger.at(txn_of(version))).state = State::persisted;
+    payload.places = places_to_keep(ledger, payload.records);
+    for (const Record& record : payload.records) ledger.save(record);
+    return encode_stored(payload);
+  }
+
+  Ledger ledger{{}};
+  Remains remains;
+};
+
+TEST_F(Overtaking, HeirsGiveWayWithTheirBase) {
+  EXPECT_THAT(giving_way(ledger, {txn_of(1)}), testing::ElementsAre(txn_of(1), txn_of(2)));
+}
+
+TEST_F(Overtaking, VersionsInTheirTurnNeedNoPlace) {
+  EXPECT_THAT(parse_log_payload(persist({1, 2, 3})).places, testing::IsEmpty());
+}
+
+TEST_F(Overtaking, APlaceOutlivesTheEntryThatFirstKeptIt) {
+  persist({3});
+  remains.skip(2);
+  remains.take(1, persist({4}));
+  EXPECT_THROW(ArchivedCatalog(remains).answer(query::Open{"r", 1}), Unavailable);
+}
+
+TEST_F(Overtaking, ALateVersionDoesNotVouchForAGap) {
+  persist({3, 4});
+  remains.skip(2);
+  remains.take(1, persist({1, 2}));
+  EXPECT_THROW(ArchivedCatalog(remains).answer(query::Newest{"r"}), Corrupt);
+}
+
+}  // namespace
+}  // namespace cairn::commit
