@@ -3,7 +3,7 @@
 !
 !   mpirun -n 4 heat RUN LAST_STEP
 program heat
-  use, intrinsic :: iso_fortran_env, only: real64
+  use, intrinsic :: iso_fortran_env, only: error_unit, real64
   use mpi_f08
   use cairn
   use cairn_mpi
@@ -16,8 +16,8 @@ program heat
   type(cairn_array) :: field
   type(cairn_transaction) :: transaction
   real(real64), allocatable :: t(:, :)
-  character(255) :: name, argument
-  integer :: low, high, step, done, last
+  character(255) :: name, argument, why
+  integer :: low, high, step, done, last, stat
   logical :: found
 
   if (command_argument_count() /= 2) error stop 'usage: heat RUN LAST_STEP'
@@ -50,10 +50,15 @@ program heat
     t(1:n, low:high) = (t(0:n - 1, low:high) + t(2:n + 1, low:high) + t(1:n, low - 1:high - 1) + &
       t(1:n, low + 1:high + 1)) / 4
     if (mod(step, 50) /= 0) cycle
-    call cairn_begin_next(run, transaction, me, step=step, time=0.25_real64 * step)
-    call cairn_put_box(transaction, 'temperature', t, lbound(t), ghost=1)
-    call cairn_commit(transaction)
-    if (me%rank == 0) print '(a, i0, a, es24.17)', 'saved step ', step, ' with t(5, 5) =', t(5, 5)
+    call cairn_begin_next(run, transaction, me, step=step, time=0.25_real64 * step, stat=stat, errmsg=why)
+    if (stat == 0) call cairn_put_box(transaction, 'temperature', t, lbound(t), ghost=1, stat=stat, errmsg=why)
+    if (stat == 0) call cairn_commit(transaction, stat=stat, errmsg=why)
+    if (stat == 0) then
+      if (me%rank == 0) print '(a, i0, a, es24.17)', 'saved step ', step, ' with t(5, 5) =', t(5, 5)
+    else  ! The next checkpoint makes up for this one, unless there is none or another job has taken the run.
+      write (error_unit, '(2a)') 'not saved: ', trim(why)
+      if (step + 50 > last .or. stat == cairn_refused) error stop
+    end if
   end do
 
   call cairn_close(run)

@@ -34,11 +34,15 @@ int main(void) {
     if (++step % 10 != 0) continue;
     cairn_transaction* transaction;
     const cairn_write_options options = {.struct_size = sizeof options, .step = &step};
-    check(cairn_begin_next(run, NULL, &options, &transaction));  // The store chooses the ID.
-    check(cairn_put(transaction, "heat", heat, sizeof heat, &(cairn_layout){CAIRN_F64, 2, {64, 64}}));
-    check(cairn_commit(transaction));
+    const cairn_layout layout = {CAIRN_F64, 2, {64, 64}};
+    cairn_code code = cairn_begin_next(run, NULL, &options, &transaction);  // The store chooses the ID.
+    if (code == CAIRN_OK) code = cairn_put(transaction, "heat", heat, sizeof heat, &layout);
+    if (code == CAIRN_OK) code = cairn_commit(transaction);
+    // The next checkpoint makes up for this one, unless there is none or another job has taken the run.
+    if (step == end || code == CAIRN_REFUSED) check(code);
+    if (code != CAIRN_OK) fprintf(stderr, "not saved: %s\n", cairn_error());
+    if (code == CAIRN_OK) printf("saved step %" PRId64 " at %.3f K\n", step, heat[0]);
     cairn_close_transaction(transaction);
-    printf("saved step %" PRId64 " at %.3f K\n", step, heat[0]);
   }
   cairn_close_run(run);
   cairn_close_store(store);

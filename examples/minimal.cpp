@@ -17,12 +17,18 @@ int main() try {
   for (const auto end = step + 30; step < end;) {
     for (double& cell : heat) cell *= 0.99;
     if (++step % 10 != 0) continue;
-    cairn::WriteOptions options;
-    options.step = step;
-    auto transaction = run.begin_next({}, options);  // The store chooses the ID.
-    transaction.put("heat", heat, {64, 64});
-    transaction.commit();
-    std::cout << "saved step " << step << " at " << heat[0] << " K\n";
+    try {
+      cairn::WriteOptions options;
+      options.step = step;
+      auto transaction = run.begin_next({}, options);  // The store chooses the ID.
+      transaction.put("heat", heat, {64, 64});
+      transaction.commit();
+      std::cout << "saved step " << step << " at " << heat[0] << " K\n";
+    } catch (const cairn::Error& error) {
+      // The next checkpoint makes up for this one, unless there is none or another job has taken the run.
+      if (step == end || error.code() == cairn::Errc::refused) throw;
+      std::cerr << "not saved: " << error.what() << '\n';
+    }
   }
 } catch (const cairn::Error& error) {
   std::cerr << error.what() << '\n';

@@ -18,19 +18,6 @@ std::string key_of(p4est_gloidx_t cell, const char* variable) {
   return key;
 }
 
-/// A copy of the forest whose ranks hold whole blocks. Only the cells at the ranks' borders move.
-Forest aligned_copy(p4est_t& forest) {
-  const auto border = [&](int rank) {
-    const p4est_gloidx_t block = (forest.global_first_quadrant[rank] + block_cells - 1) / block_cells;
-    return std::min(block * block_cells, forest.global_num_quadrants);
-  };
-  std::vector<p4est_locidx_t> counts(forest.mpisize);
-  for (int rank = 0; rank < forest.mpisize; ++rank) counts[rank] = border(rank + 1) - border(rank);
-  Forest copy(p4est_copy(&forest, /*copy_data=*/1));
-  p4est_partition_given(copy.get(), counts.data());
-  return copy;
-}
-
 /// Puts the largest square that starts with these quadrants and has only their level. Returns its cell count.
 std::size_t put_square(p4est_quadrant_t* first, std::size_t available, cairn::Transaction& transaction) {
   const int shift = P4EST_MAXLEVEL - first->level;
@@ -64,15 +51,26 @@ cairn::Attributes describe(const p4est_t& forest) {
   return {{"cells", std::to_string(forest.global_num_quadrants)}};
 }
 
-void save(p4est_t& forest, cairn::Transaction& transaction) {
-  const Forest aligned = aligned_copy(forest);
-  p4est_gloidx_t cell = aligned->global_first_quadrant[forest.mpirank];
+Forest aligned_copy(p4est_t& forest) {
+  const auto border = [&](int rank) {
+    const p4est_gloidx_t block = (forest.global_first_quadrant[rank] + block_cells - 1) / block_cells;
+    return std::min(block * block_cells, forest.global_num_quadrants);
+  };
+  std::vector<p4est_locidx_t> counts(forest.mpisize);
+  for (int rank = 0; rank < forest.mpisize; ++rank) counts[rank] = border(rank + 1) - border(rank);
+  Forest copy(p4est_copy(&forest, /*copy_data=*/1));
+  p4est_partition_given(copy.get(), counts.data());
+  return copy;
+}
+
+void save(p4est_t& aligned, cairn::Transaction& transaction) {
+  p4est_gloidx_t cell = aligned.global_first_quadrant[aligned.mpirank];
   std::vector<p4est_qcoord_t> mesh;
   std::vector<double> density;
-  for_each_quadrant(*aligned, [&](p4est_quadrant_t* quadrant) {
+  for_each_quadrant(aligned, [&](p4est_quadrant_t* quadrant) {
     mesh.insert(mesh.end(), {quadrant->x, quadrant->y, quadrant->level});
     density.push_back(cell_of(quadrant).density);
-    if (density.size() == block_cells || cell + 1 == forest.global_num_quadrants) {
+    if (density.size() == block_cells || cell + 1 == aligned.global_num_quadrants) {
       transaction.put(key_of(cell, "mesh"), mesh, {density.size(), mesh_columns});
       transaction.put(key_of(cell, "density"), density);
       mesh.clear();
@@ -80,7 +78,7 @@ void save(p4est_t& forest, cairn::Transaction& transaction) {
     }
     ++cell;
   });
-  save_arrays(*aligned, transaction);
+  save_arrays(aligned, transaction);
 }
 
 Forest load(const cairn::Version& version, MPI_Comm comm, const Domain& domain) {

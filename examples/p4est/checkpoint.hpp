@@ -19,8 +19,10 @@ namespace advection {
 
 /// What `load` needs besides the blocks. Pass it to Run::begin.
 cairn::Attributes describe(const p4est_t& forest);
-/// Puts this rank's blocks and boxes. Collective.
-void save(p4est_t& forest, cairn::Transaction& transaction);
+/// A copy whose ranks hold whole blocks. Only the cells at the ranks' borders move. Collective.
+Forest aligned_copy(p4est_t& forest);
+/// Puts this rank's blocks and boxes.
+void save(p4est_t& aligned, cairn::Transaction& transaction);
 /// Reads an even share of the cells on each rank. Collective.
 Forest load(const cairn::Version& version, MPI_Comm comm, const Domain& domain);
 

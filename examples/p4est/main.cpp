@@ -30,12 +30,19 @@ void checkpoint(const cairn::Run& run, const cairn::Participant& me, p4est_t& fo
   write.step = step;
   write.attributes = describe(forest);
   write.attributes["finest_level"] = std::to_string(options.finest_level);
-  auto transaction = run.begin_next(me, write);
-  save(forest, transaction);
-  if (step == options.die_at && me.rank == me.ranks / 2) std::raise(SIGKILL);
-  transaction.commit();
-
   const double mass = total_mass(forest);
+  const Forest aligned = aligned_copy(forest);
+  try {  // Nothing in here is collective, as it may fail on some ranks only.
+    auto transaction = run.begin_next(me, write);
+    save(*aligned, transaction);
+    if (step == options.die_at && me.rank == me.ranks / 2) std::raise(SIGKILL);
+    transaction.commit();
+  } catch (const cairn::Error& error) {
+    // The next checkpoint makes up for this one, unless there is none or another job has taken the run.
+    if (step == options.steps || error.code() == cairn::Errc::refused) throw;
+    std::fprintf(stderr, "not saved: %s\n", error.what());
+    return;
+  }
   if (me.rank != 0) return;
   std::printf("saved step %d: %s cells, mass %.12f\n", step, write.attributes["cells"].c_str(), mass);
   std::fflush(stdout);
