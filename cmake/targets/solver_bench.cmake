@@ -1,0 +1,7 @@
+if(CAIRN_TESTS)
+  pkg_check_modules(mpi REQUIRED IMPORTED_TARGET mpi-c)
+  add_executable(solver_bench bench/solver.cpp examples/p4est/solver.cpp examples/p4est/checkpoint.cpp)
+  target_include_directories(solver_bench PRIVATE examples)
+  target_compile_definitions(solver_bench PRIVATE OMPI_SKIP_MPICXX)
+  target_link_libraries(solver_bench PRIVATE cairn_cli p4est sc PkgConfig::mpi)
+endif()
