@@ -13,8 +13,6 @@ using codec::Cube;
 
 /// The models of fewer bytes cost more than they save.
 constexpr std::size_t least_group_bytes = 16 * KiB;
-/// A reader of one variable fetches all those in its slabs, and more would each get too little of a frame.
-constexpr std::size_t most_slab_variables = 32;
 /// Each variable costs a search and a fit, however small it is. A long axis of smaller ones counts planes.
 constexpr std::size_t least_cells = 512;
 
@@ -111,6 +109,20 @@ std::optional<Cube> plan_group(const Layout& layout, std::uint64_t offset, std::
   if (cube && cube->bytes() > frame_bytes && cube->variables > most_slab_variables)
     cube = cube_at(*axes, offset, std::max(frame_bytes, most_slab_variables * cube->cells() * cube->width));
   return cube && cube->bytes() >= least_group_bytes ? cube : std::nullopt;
+}
+
+std::optional<Cube> plan_neighbour(const Layout& layout, std::size_t most_bytes) {
+  constexpr std::size_t most_components = 3;
+  auto axes = axes_of(layout);
+  if (!axes || size_of(layout.type) != axes->width) return std::nullopt;
+  std::vector<std::uint64_t> shape = layout.shape;
+  std::erase(shape, 1);
+  if (shape.size() > 4) return std::nullopt;
+  shape.insert(shape.begin(), 4 - shape.size(), 1);
+  const std::uint64_t each = shape[1] * shape[2] * shape[3] * axes->width;
+  if (shape[0] > most_components || each < least_group_bytes || each * shape[0] > most_bytes)
+    return std::nullopt;
+  return cube_at({axes->width, 1, {shape[0], shape[1], shape[2], shape[3]}}, 0, most_bytes);
 }
 
 std::vector<WideFrame> cut_group(ByteView group, const Cube& cube, std::size_t frame_bytes) {

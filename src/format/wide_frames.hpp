@@ -11,10 +11,16 @@
 
 namespace cairn::format {
 
+/// A reader of one variable fetches all those in its slabs, and more would each get too little of a frame.
+constexpr std::size_t most_slab_variables = 32;
+
 /// The group that starts `offset` bytes into a block. It has at most `group_bytes` if it has several
 /// variables, and otherwise `frame_bytes`. Nothing unless there are enough floats, with a shape.
 std::optional<codec::Cube> plan_group(const Layout& layout, std::uint64_t offset, std::size_t frame_bytes,
                                       std::size_t group_bytes);
+
+/// A whole block as one scalar or vector of a box, whose others may be in the blocks beside it.
+std::optional<codec::Cube> plan_neighbour(const Layout& layout, std::size_t most_bytes);
 
 /// Its raw bytes are equal parts of a group, end to end.
 struct WideFrame {

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 import cairn
 
-from .support import MiB, assert_same, bytes_received, noise, save
+from .support import PATIENCE_S, MiB, assert_same, bytes_received, noise, save
 
 
 def related(*cells: int, dtype: str = "f8") -> NDArray[Any]:
@@ -96,3 +96,61 @@ def test_regions_of_a_box_in_slabs_come_back(best: cairn.Run) -> None:
     array = best.open(1).array("u")
     for where in [np.s_[:, :, :, :], np.s_[4:5, :, :, :], np.s_[1:4, 10:90, 5:6, 7:30]]:
         assert_same(np.asarray(array[where]), both[where])
+
+
+def put_apart(tx: cairn.Transaction, way: str, box: int, u: NDArray[Any]) -> list[tuple[str, NDArray[Any]]]:
+    parts = [u[0], u[1:4], u[4], u[5]] if way == "vectors" else list(u)
+    for number, part in enumerate(parts):
+        if way == "arrays":
+            tx.put_box(f"{box}/{number}", [0] * part.ndim, part)
+        elif way == "streams":
+            tx.put_stream(f"{box}/{number}", iter(part), part.dtype, part.shape)
+        else:
+            tx.put(f"{box}/{number}", part)
+        tx.put(f"{box}/{number}/unit", b"kg")
+    return [(f"{box}/{number}", part) for number, part in enumerate(parts)]
+
+
+@pytest.mark.parametrize("way", ["blocks", "vectors", "arrays", "streams"])
+@pytest.mark.parametrize("boxes, cells", [(9, (16, 20, 24)), (2, (50, 48, 52))])
+def test_variables_that_are_put_apart_are_related(best: cairn.Run, way: str, boxes: int, cells: Any) -> None:
+    u = related(boxes, *cells)
+    with best.begin(1) as tx:
+        parts = [part for box in range(boxes) for part in put_apart(tx, way, box, u[:, box])]
+    version = best.open(1)
+    before = bytes_received()
+    for key, part in parts:
+        assert_same(np.asarray(version.array(key)[:, :, :]) if way == "arrays" else version.get(key), part)
+    assert bytes_received() - before < 0.35 * u.nbytes
+    assert bytes(version.get("1/2/unit")) == b"kg"
+
+
+def test_unrelated_neighbours_keep_their_own_frames(best: cairn.Run) -> None:
+    u = np.random.default_rng(0).uniform(1, 2, (6, 16, 20, 24))
+    version = save(best, **{f"u{number}": part for number, part in enumerate(u)})
+    before = bytes_received()
+    assert_same(version.get("u3"), u[3])
+    assert bytes_received() - before < 1.5 * u[3].nbytes
+
+
+def test_a_variable_outlives_those_that_it_follows_from(best: cairn.Run) -> None:
+    u = related(50, 48, 52)
+    u[:, :16] = noise(6, 16, 48, 52) % 4  # This slab is left to the narrow codecs.
+    save(best, **{f"u{number}": part for number, part in enumerate(u)})
+    with best.begin(2, base=1) as tx:
+        tx.erase("u0")
+        tx.put("u1", -u[1])
+    assert best.persist(1, PATIENCE_S) and best.persist(2, PATIENCE_S)
+    assert best.prune(keep_last=1).pruned == [1]
+    version = best.open(2)
+    assert_same(version.get("u1"), -u[1])
+    for number in range(2, 6):
+        assert_same(version.get(f"u{number}"), u[number])
+
+
+@pytest.mark.parametrize("planes", [15, 40])
+def test_a_neighbour_that_does_not_fit_its_shape_is_refused(best: cairn.Run, planes: int) -> None:
+    u = related(16, 40, 48)
+    tx = best.begin(1)
+    put_apart(tx, "blocks", 0, u)
+    pytest.raises(cairn.Invalid, tx.put_stream, "odd", iter(related(planes, 40, 48)[0]), u.dtype, u[0].shape)

@@ -55,7 +55,10 @@ class Context : public std::enable_shared_from_this<Context> {
   MemoryPool intake_memory;       ///< For copies that wait to be packed.
   const std::size_t shard_bytes;
   PageCache pages{std::min(options.memory_bytes / 4, 16 * MiB)};
-  FrameCache frames{std::min(options.memory_bytes / 16, 2 * limits::wide_frame_bytes)};
+  /// Variables that are coded together come to this at most. Who reads them one by one finds their frames
+  /// cached.
+  const std::size_t related_bytes = options.memory_bytes / 8;
+  FrameCache frames{related_bytes + related_bytes / 16};
   /// A row of a written file may lie in as many frames as there were ranks.
   const std::shared_ptr<files::ChunkCache> chunks =
       std::make_shared<files::ChunkCache>(options.memory_bytes / 2);

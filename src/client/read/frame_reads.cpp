@@ -11,6 +11,8 @@ namespace {
 
 // A cell that straddles two frames is still a small read.
 constexpr std::size_t small_read_bytes = 2 * (limits::frame_bytes + format::frame_overhead_bytes);
+// Enough for one variable of a box. If it shares its frames, the others are likely to be read next.
+constexpr std::size_t few_wants = 256;
 constexpr std::size_t most_outstanding = 64;
 constexpr std::size_t most_ahead = 128;
 constexpr std::size_t least_ahead_bytes = 64 * MiB;
@@ -45,8 +47,8 @@ void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::ui
 }
 
 void FrameReads::fill() {
-  std::erase_if(wants_, [this, small = is_small()](const Want& want) {
-    const auto raw = small ? setup_.recent.find(frame_of(want)) : nullptr;
+  std::erase_if(wants_, [this, few = is_small() || wants_.size() <= few_wants](const Want& want) {
+    const auto raw = few ? setup_.recent.find(frame_of(want)) : nullptr;
     if (raw) hand_over(want, *raw);
     return raw != nullptr;
   });
@@ -192,7 +194,9 @@ void FrameReads::deliver(const Range& range, const Buffer& stored, bool remember
     });
     for (const Frame& frame : frames) {
       if (!frame.raw) continue;
-      if (remember) setup_.recent.insert(frame_of(frame.wants[0]), frame.raw);
+      const bool shared = sink_ == nullptr && wants_.size() <= few_wants &&
+                          frame.wants.size() * frame.wants[0].size < frame.raw->size();
+      if (remember || shared) setup_.recent.insert(frame_of(frame.wants[0]), frame.raw);
       if (sink_ == nullptr) continue;
       for (const Want& want : frame.wants) pass_on(want, *frame.raw);
     }

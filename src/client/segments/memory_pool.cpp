@@ -14,12 +14,14 @@ MemoryPool::Piece MemoryPool::take(std::size_t bytes, const Account& account, co
     if (!fits) return false;
     shared_->used += bytes;
     ++*account;
+    ++shared_->pieces;
     return true;
   });
   return {shared_.get(), [shared = shared_, bytes, account](void*) {
             const std::lock_guard lock(shared->mutex);
             shared->used -= bytes;
             --*account;
+            --shared->pieces;
             shared->freed.notify_all();
           }};
 }

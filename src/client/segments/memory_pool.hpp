@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -22,6 +23,9 @@ class MemoryPool {
   /// Blocks. Throws Unavailable if a stop is requested.
   Piece take(std::size_t bytes, const Account& account, const std::stop_token& stop);
   std::size_t unused() const;
+  std::size_t total() const { return shared_->total; }
+  /// Of all accounts.
+  std::size_t pieces() const { return shared_->pieces; }
 
  private:
   struct Shared {
@@ -29,6 +33,7 @@ class MemoryPool {
     std::condition_variable_any freed;
     std::size_t total = 0;
     std::size_t used = 0;
+    std::atomic<std::size_t> pieces = 0;
   };
   std::shared_ptr<Shared> shared_;
 };

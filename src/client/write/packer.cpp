@@ -9,8 +9,6 @@ constexpr std::size_t shared_frame_bytes = 64 * KiB;
 constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhead_bytes;
 // A quarter of the limit keeps a cell cheap to read, and most of the gain. See journal/modelled-codec.md.
 constexpr std::size_t automatic_wide_bytes = 512 * KiB;
-// The links must have work before the slow codec starts.
-constexpr std::size_t head_start_segments = 2;
 
 using Wanted = StoreOptions::Effort;
 
@@ -20,6 +18,20 @@ Clock::duration thread_cpu_time() {
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
+/// Tells the budget how much of a core the work got.
+template <class Work>
+void watched(EffortBudget& budget, const Work& work) {
+  const Instant began = Clock::now();
+  const auto worked = thread_cpu_time();
+  work();
+  const auto cpu_time = thread_cpu_time() - worked;
+  budget.ran(Clock::now() - began, cpu_time);
+}
+
+bool shares_frame(const Piece& piece) {
+  return !piece.key.empty() && piece.whole && !piece.codec && piece.bytes.size() < own_frame_bytes;
+}
+
 }  // namespace
 
 Packer::Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> reading)
@@ -27,11 +39,12 @@ Packer::Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> 
       segments_(segments),
       reading_(std::move(reading)),
       encoders_(context.crew.size()),
-      scratch_(Buffer::allocate(context.crew.helping() * limits::frame_bytes)) {}
+      scratch_(Buffer::allocate(context.crew.helping() * limits::frame_bytes)),
+      neighbours_(context.related_bytes) {}
 
 void Packer::add(std::span<const Piece> pieces, bool in_background) {
   in_background_ = in_background;
-  for (const Piece& piece : pieces) add_piece(piece);
+  for (const Piece& piece : pieces) receive(piece);
   flush_waiting();
 }
 
@@ -47,16 +60,51 @@ std::size_t Packer::wide_bytes() const {
   if (!options.compress || options.effort == Wanted::fast) return 0;
   const std::size_t affordable = options.memory_bytes / 32 / context_.crew.size();
   if (options.effort == Wanted::best) return std::min(affordable, limits::wide_frame_bytes);
-  const bool spare_time =
-      !in_background_ && sealed_ >= head_start_segments && context_.effort_budget.models();
+  const bool spare_time = !in_background_ && context_.effort_budget.models(backlog());
   return spare_time ? std::min(affordable, automatic_wide_bytes) : 0;
+}
+
+double Packer::backlog() const {
+  if (sealed_bytes_ == 0) return 0;
+  // The pool also holds the open segment, and those of the Store's other writers.
+  const MemoryPool& pool = context_.segment_memory;
+  const std::size_t pieces = pool.pieces();
+  const std::size_t sent = std::min(sealed_bytes_, (pieces - std::min<std::size_t>(pieces, 1)) * capacity_);
+  return static_cast<double>(sent) / static_cast<double>(pool.total());
+}
+
+void Packer::receive(const Piece& piece) {
+  if (!piece.key.empty()) {
+    flush_group();
+    if (shares_frame(piece)) return add_piece(piece);
+    const auto cube = wide_bytes() > 0 ? neighbours_.cube_of(piece) : std::nullopt;
+    release(cube);
+    flush_group();
+    if (cube) neighbours_.open(*cube);
+  }
+  if (!neighbours_.expects(piece)) {
+    release();
+    add_piece(piece);
+  } else if (neighbours_.add(piece)) {
+    const Instant began = Clock::now();
+    neighbours_.relate();
+    context_.effort_budget.modelled(Clock::now() - began, backlog());
+  }
+}
+
+void Packer::release(const std::optional<format::codec::Cube>& next) {
+  while (next ? !neighbours_.has_place_for(*next) : !neighbours_.empty()) {
+    flush_group();
+    Neighbours::Family family = neighbours_.take();
+    if (const std::size_t wide = wide_bytes(); family.cube && wide > 0) group_ = Group{*family.cube, wide};
+    for (Piece& piece : family.pieces) add_piece(std::exchange(piece, {}));
+  }
 }
 
 void Packer::add_piece(const Piece& piece) {
   if (!piece.key.empty()) {
-    flush_group();
     block_ = keys_.add_block(piece.key, piece.layout, piece.box);
-    if (piece.whole && !piece.codec && piece.bytes.size() < own_frame_bytes) return share_frame(piece);
+    if (shares_frame(piece)) return share_frame(piece);
     layout_ = piece.layout;
     plan_ = format::plan_frames(layout_);
     block_bytes_ = block_frames_ = 0;
@@ -64,8 +112,7 @@ void Packer::add_piece(const Piece& piece) {
   if (piece.codec) return add_packed(piece);
   for (std::size_t at = 0, taken = 0; at < piece.bytes.size(); at += taken, block_bytes_ += taken) {
     if (const std::size_t wide = group_ ? 0 : wide_bytes(); wide > 0) {
-      if (const auto cube =
-              format::plan_group(layout_, block_bytes_, wide, context_.options.memory_bytes / 8))
+      if (const auto cube = format::plan_group(layout_, block_bytes_, wide, context_.related_bytes))
         group_ = Group{*cube, wide};
     }
     const Buffer rest = piece.bytes.slice(at, piece.bytes.size() - at);
@@ -90,6 +137,9 @@ std::size_t Packer::add_to_group(const Buffer& bytes) {
     std::copy_n(bytes.data(), size, group_->bytes.data() + group_->filled);
   }
   group_->filled += size;
+  auto& members = group_->members;
+  if (members.empty() || members.back().block != block_) members.push_back({block_, 0});
+  members.back().end = group_->filled;
   if (group_->filled == total) flush_group();
   return size;
 }
@@ -108,13 +158,23 @@ void Packer::flush_group() {
   std::vector<Group::Part> taken = group_->parts;
   std::ranges::sort(taken, {}, &Group::Part::offset);
   taken.push_back({.offset = group_->filled});
+  const auto member_at = [&](std::size_t offset) {
+    return *std::ranges::upper_bound(group_->members, offset, {}, &Group::Member::end);
+  };
   for (std::size_t at = 0; const Group::Part& next : taken) {
-    while (at < next.offset) at += add_narrow(group_->bytes.slice(at, next.offset - at), at);
+    while (at < next.offset)
+      at += add_narrow(group_->bytes.slice(at, std::min(next.offset, member_at(at).end) - at), at);
     at += next.length;
   }
   flush_waiting();
   std::ranges::sort(group_->parts, {}, &Group::Part::offset);
-  for (const Group::Part& part : group_->parts) keys_.extend(block_, part.frame, part.skip, part.length);
+  for (const Group::Part& part : group_->parts) {
+    for (std::size_t done = 0, length = 0; done < part.length; done += length) {
+      const auto [block, end] = member_at(part.offset + done);
+      length = std::min<std::size_t>(part.length, end - part.offset) - done;
+      keys_.extend(block, part.frame, part.skip + done, length);
+    }
+  }
   group_.reset();
 }
 
@@ -122,11 +182,11 @@ void Packer::add_wide(std::span<const format::WideFrame> frames) {
   if (wide_bytes() == 0) return;
   std::vector<Buffer> bodies(frames.size());
   const Instant began = Clock::now();
-  const auto worked = thread_cpu_time();
   context_.crew.for_each(frames.size(), [&](std::size_t i, unsigned member) {
-    bodies[i] = format::compress_wide(group_->bytes, frames[i], plan_, encoders_[member]);
+    watched(context_.effort_budget,
+            [&] { bodies[i] = format::compress_wide(group_->bytes, frames[i], plan_, encoders_[member]); });
   });
-  context_.effort_budget.modelled(Clock::now() - began, thread_cpu_time() - worked);
+  context_.effort_budget.modelled(Clock::now() - began, backlog());
   for (std::size_t i = 0; i < frames.size(); ++i) {
     if (bodies[i].empty()) continue;
     const format::WideFrame& frame = frames[i];
@@ -183,8 +243,12 @@ void Packer::flush_waiting() {
   const Instant began = Clock::now();
   context_.crew.for_each(waiting_.size(), [&](std::size_t i, unsigned member) {
     Waiting& frame = waiting_[i];
-    frame.body = encoders_[member].compress(frame.raw, frame.hint, level,
-                                            scratch_.span().subspan(frame.place, frame.raw.size()));
+    const auto compress = [&] {
+      frame.body = encoders_[member].compress(frame.raw, frame.hint, level,
+                                              scratch_.span().subspan(frame.place, frame.raw.size()));
+    };
+    // Reading a thread's clock is a system call.
+    frame.raw.size() < least_uncopied_bytes ? compress() : watched(context_.effort_budget, compress);
   });
   context_.effort_budget.compressed(Clock::now() - began);
   for (const Waiting& frame : waiting_) store(frame);
@@ -226,10 +290,11 @@ void Packer::store(const Waiting& frame) {
 void Packer::seal() {
   if (std::exchange(segment_, nullptr) == nullptr) return;
   keys_.add_segment(segments_.seal());
-  ++sealed_;
+  sealed_bytes_ += capacity_;
 }
 
 KeyList& Packer::finish() {
+  release();
   flush_group();
   flush_shared();
   flush_waiting();

@@ -4,7 +4,7 @@
 #include "client/context/context.hpp"
 #include "client/segments/segment_writer.hpp"
 #include "client/write/key_list.hpp"
-#include "format/wide_frames.hpp"
+#include "client/write/neighbours.hpp"
 
 namespace cairn::client {
 
@@ -62,7 +62,8 @@ class Packer {
     format::FrameBody body;
   };
 
-  /// A stretch of the block whose variables are to be coded together, while its pieces arrive.
+  /// A stretch of a block, or several whole ones, whose variables are to be coded together, while its pieces
+  /// arrive.
   struct Group {
     /// Where some of its bytes were stored.
     struct Part {
@@ -70,16 +71,27 @@ class Packer {
       std::uint32_t skip, length;
     };
 
+    struct Member {
+      std::size_t block, end;
+    };
+
     format::codec::Cube cube;
     std::size_t frame_bytes = 0;
     Buffer bytes;
     std::size_t filled = 0;
+    std::vector<Member> members;
     std::vector<Part> parts;
   };
 
   format::Effort effort() const;
   /// How large a wide frame may be now. 0 if there are to be none.
   std::size_t wide_bytes() const;
+  /// See EffortBudget::models.
+  double backlog() const;
+  /// Passes the piece on, unless its block is to wait for its neighbours.
+  void receive(const Piece& piece);
+  /// Packs the blocks that wait, until there is a place for `next` among the rest.
+  void release(const std::optional<format::codec::Cube>& next = {});
   void add_piece(const Piece& piece);
   /// Both return how many of the bytes they took.
   std::size_t add_narrow(const Buffer& bytes, std::optional<std::size_t> in_group = {});
@@ -116,10 +128,11 @@ class Packer {
 
   format::SegmentBuilder* segment_ = nullptr;
   std::size_t capacity_ = 0;
-  std::size_t sealed_ = 0;
+  std::size_t sealed_bytes_ = 0;
   bool in_background_ = false;
 
   Shared shared_;
+  Neighbours neighbours_;
   std::optional<Group> group_;
 };
 

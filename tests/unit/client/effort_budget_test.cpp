@@ -43,9 +43,10 @@ int modelled_segments(Millis link, int share_percent) {
   EffortBudget budget;
   int modelled = 0;
   for (int segment = 0; segment < 1000; ++segment) {
-    const bool models = budget.models();
+    const bool models = budget.models(0.6);
     const Millis took = (models ? 30ms : 3ms) * 100 / share_percent;
-    models ? budget.modelled(took, 30ms) : budget.compressed(took);
+    budget.ran(took, models ? 30ms : 3ms);
+    models ? budget.modelled(took, took < link ? 0.6 : 0) : budget.compressed(took);
     budget.held_up(std::max(link - took, 0ms));
     modelled += models ? 1 : 0;
   }
@@ -53,17 +54,39 @@ int modelled_segments(Millis link, int share_percent) {
 }
 
 TEST(EffortBudget, OnlyIdleTimeIsSpentOnModelling) {
-  EXPECT_EQ(modelled_segments(45ms, 100), 999);
-  EXPECT_EQ(modelled_segments(3ms, 100), 0);
-  EXPECT_LT(modelled_segments(45ms, 50), 200);
+  EXPECT_EQ(modelled_segments(45ms, 100), 1000);
+  EXPECT_EQ(modelled_segments(3ms, 100), 1);
+  EXPECT_EQ(modelled_segments(45ms, 50), 1);
+  EXPECT_EQ(modelled_segments(2000ms, 3), 1);
+}
+
+TEST(EffortBudget, WaitsOnACrowdedCoreBuyNothingUntilItIsFree) {
+  EffortBudget budget;
+  budget.ran(100ms, 3ms);
+  budget.held_up(1s);
+  EXPECT_EQ(budget.effort(), format::Effort::fast);
+  EXPECT_FALSE(budget.models(1));
+  budget.ran(25ms, 25ms);
+  EXPECT_EQ(budget.effort(), format::Effort::best);
+  EXPECT_TRUE(budget.models(1));
+}
+
+TEST(EffortBudget, TheLinksMustHaveWorkWhileItModels) {
+  EffortBudget budget;
+  EXPECT_FALSE(budget.models(0.2));
+  EXPECT_TRUE(budget.models(0.4));
+  budget.held_up(1s);
+  EXPECT_TRUE(budget.models(0.2));
+  EXPECT_FALSE(budget.models(0));
 }
 
 TEST(EffortBudget, RoundTripsEarnNoModelling) {
   EffortBudget budget;
+  budget.modelled(1ms, 0);
   for (int version = 0; version < 100; ++version) budget.waited(80ms);
-  EXPECT_FALSE(budget.models());
+  EXPECT_FALSE(budget.models(1));
   budget.waited(1s);
-  EXPECT_TRUE(budget.models());
+  EXPECT_TRUE(budget.models(1));
 }
 
 }  // namespace

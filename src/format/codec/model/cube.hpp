@@ -5,6 +5,9 @@
 
 namespace cairn::format::codec {
 
+/// A writer looks for formulas over so many of the variables before each.
+constexpr std::size_t most_paired = 12;
+
 /// How a frame's bytes are read as variables of floats, each on the same grid of cells.
 struct Cube {
   static constexpr std::size_t most_variables = 255;

@@ -1,6 +1,7 @@
 // Solvers store sums, products and quotients of their variables, energies, norms and fields without
 // divergence. Each such kind is tried over every choice of earlier variables, times any constant.
 #include <algorithm>
+#include <numeric>
 #include <optional>
 
 #include "format/codec/model/samples.hpp"
@@ -25,8 +26,12 @@ class FormulaSearch {
   FormulaSearch(const Cube& cube, std::size_t variable, const Bits<T>* values, Isa isa)
       : cube_(cube), variable_(variable), values_(values), isa_(isa) {}
 
-  Formula run() {
+  Formula run(double least_share) {
     if (variable_ == 0 || !choose_probes()) return {};
+    int worth = 0;
+    for (const Probes& batch : probes_)
+      worth = std::accumulate(batch.worth.begin(), batch.worth.end(), worth);
+    most_saved_ = std::max(most_saved_, static_cast<int>(least_share * worth));
     const std::size_t first = variable_ - std::min(variable_, 4 * most_paired);
     for (std::size_t a = first; a < variable_; ++a) try_alone(a);
     const std::size_t first_paired = variable_ - std::min(variable_, most_paired);
@@ -43,7 +48,6 @@ class FormulaSearch {
 
  private:
   using U = Bits<T>;
-  static constexpr std::size_t most_paired = 12;
   static constexpr std::size_t batches = 4;
   static constexpr int bits_to_escape = 3;
 
@@ -231,11 +235,12 @@ class FormulaSearch {
 }  // namespace
 
 template <class T>
-Formula find_formula(const Cube& cube, std::size_t variable, const Bits<T>* values, Isa isa) {
-  return FormulaSearch<T>(cube, variable, values, isa).run();
+Formula find_formula(const Cube& cube, std::size_t variable, const Bits<T>* values, Isa isa,
+                     double least_share) {
+  return FormulaSearch<T>(cube, variable, values, isa).run(least_share);
 }
 
-template Formula find_formula<float>(const Cube&, std::size_t, const Bits<float>*, Isa);
-template Formula find_formula<double>(const Cube&, std::size_t, const Bits<double>*, Isa);
+template Formula find_formula<float>(const Cube&, std::size_t, const Bits<float>*, Isa, double);
+template Formula find_formula<double>(const Cube&, std::size_t, const Bits<double>*, Isa, double);
 
 }  // namespace cairn::format::codec

@@ -89,8 +89,10 @@ void code_formula(Stream& stream, const Cube& cube, std::size_t variable, Formul
 }
 
 /// The formula that saves most on a sample of the cells, or an empty one. `values` is the variable's first.
+/// It must save `least_share` of their bits.
 template <class T>
-Formula find_formula(const Cube& cube, std::size_t variable, const Bits<T>* values, Isa isa);
+Formula find_formula(const Cube& cube, std::size_t variable, const Bits<T>* values, Isa isa,
+                     double least_share = 0);
 
 /// A formula that misses by more bits is of no use: its error is not just that of rounding.
 template <class T>

@@ -93,6 +93,23 @@ template <class T>
 }
 
 template <class T>
+[[gnu::noinline]] std::size_t first_source_of_floats(ByteView raw, const Cube& cube, std::size_t first) {
+  constexpr double least_share = 0.25;
+  const Variables<Bits<T>> variables(cube);
+  variables.read(raw);
+  std::size_t source = first;
+  for (std::size_t v = first; v < cube.variables; ++v) {
+    const Formula formula =
+        find_formula<T>(cube, v, variables.first() + v * cube.cells(), best_isa(), least_share);
+    for (const auto& [operation, distance] : formula.steps) {
+      if (operation == Operation::load)
+        source = std::min(source, v - std::min(v, (distance + cube.cells() / 2) / cube.cells()));
+    }
+  }
+  return source;
+}
+
+template <class T>
 [[gnu::noinline]] void decode_floats(const StreamReader& stream, const Cube& cube, ByteSpan out, Isa isa) {
   const Variables<Bits<T>> variables(cube);
   const auto walk = std::make_unique<Walk<T, StreamReader>>(cube, variables.first(), stream, isa);
@@ -116,6 +133,12 @@ bool has_formulas(ByteView raw, const Cube& cube) {
   require(!raw.empty() && cube.fits(raw.size()), "a cube fits its frame");
   const DefaultArithmetic arithmetic;
   return cube.width == 8 ? floats_have_formulas<double>(raw, cube) : floats_have_formulas<float>(raw, cube);
+}
+
+std::size_t first_source(ByteView raw, const Cube& cube, std::size_t first) {
+  require(!raw.empty() && cube.fits(raw.size()), "a cube fits its frame");
+  const DefaultArithmetic arithmetic;
+  return (cube.width == 8 ? first_source_of_floats<double> : first_source_of_floats<float>)(raw, cube, first);
 }
 
 void decode_modelled(ByteView packed, ByteSpan out, Isa isa) {

@@ -17,6 +17,9 @@ std::optional<std::size_t> encode_modelled(ByteView raw, const Cube& cube, ByteS
 /// Whether any variable follows from others, so that it pays to keep them in one frame.
 bool has_formulas(ByteView raw, const Cube& cube);
 
+/// The earliest variable that those from `first` on follow from closely, or `first`.
+std::size_t first_source(ByteView raw, const Cube& cube, std::size_t first);
+
 /// Safe on any `packed`, in time and memory that are bounded by the size of `out`. That is 1 to
 /// limits::wide_frame_bytes. Throws Corrupt, or Refused for what a newer format added.
 void decode_modelled(ByteView packed, ByteSpan out, Isa isa = best_isa());
