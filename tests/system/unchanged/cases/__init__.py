@@ -1,0 +1,1 @@
+"""Importing a module adds its cases to kit.CASES."""
