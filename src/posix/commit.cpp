@@ -80,7 +80,7 @@ void check_plan(const Job& job, const Plan& plan) {
 
 }  // namespace
 
-void commit_checkpoint(Job& job) {
+void commit_checkpoint(Job& job, bool waits) {
   Census census = take_census(job);
   check_plan(job, census.plan);
   const Plan plan = job.mpi.broadcast(census.plan);
@@ -92,7 +92,13 @@ void commit_checkpoint(Job& job) {
   Transaction& transaction = job.draft->transaction();
   const VersionId version = transaction.id();
   files::put_list(job.draft->put(), job.me.rank, version, std::move(census.entries));
-  transaction.commit();
+  if (waits) {
+    transaction.commit();
+  } else {
+    job.last_commit.start(transaction);
+    // After this, a rank that ends the job need only wait for the commit, and the side files may change.
+    job.mpi.barrier();
+  }
 
   CommittedFiles committed;
   for (const PlannedFile& file : plan.files) committed[file.file] = {version, file.name, file.size};

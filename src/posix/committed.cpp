@@ -32,6 +32,7 @@ void Committed::add(VersionId version, CommittedFiles files, const std::vector<F
 
 std::size_t Committed::read(const CommittedFile& file, std::uint64_t offset, ByteSpan into) {
   if (offset >= file.size || into.empty()) return 0;
+  if (file.version == last_) last_commit_.wait();
   if (!opened_ || opened_->id != file.version) opened_.emplace(run_.open(file.version));
   const auto& entries = opened_->tree.entries;
   const files::Entry* entry = files::find(entries, file.path);
@@ -54,6 +55,7 @@ void Committed::fail_partial_change(FileId file, const std::string& name) const 
 
 std::string Committed::doubt(VersionId version) const {
   if (version != last_) return "";
+  last_commit_.wait();
   run_.mark(version, {.unfit = true});
   return fmt::format(
       "\nVersion {0} may be half of a checkpoint, so it is now marked unfit. If it was whole: cairn mark {1} "

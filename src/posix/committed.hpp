@@ -7,6 +7,7 @@
 #include "base/buffer.hpp"
 #include "client/tree/file_reader.hpp"
 #include "client/tree/saved_tree.hpp"
+#include "posix/last_commit.hpp"
 #include "posix/stubs.hpp"
 
 namespace cairn::posix {
@@ -21,7 +22,7 @@ using CommittedFiles = std::map<FileId, CommittedFile>;
 
 class Committed {
  public:
-  explicit Committed(Run run) : run_(std::move(run)) {}
+  Committed(Run run, LastCommit& last_commit) : run_(std::move(run)), last_commit_(last_commit) {}
 
   /// Null unless the stub was committed.
   const CommittedFile* find(FileId file) const;
@@ -36,7 +37,7 @@ class Committed {
   /// Whether this rank has read a byte of the restart point.
   bool has_read_start() const { return has_read_start_; }
   const std::optional<VersionId>& start() const { return start_; }
-  /// The newest that this job has saved.
+  /// The newest that this job has saved, or is saving in the background.
   const std::optional<VersionId>& last() const { return last_; }
 
   /// A file or folder of `version` has changed, so its end may have been no end. If it is this job's last,
@@ -55,6 +56,7 @@ class Committed {
   };
 
   const Run run_;
+  LastCommit& last_commit_;
   CommittedFiles files_;
   std::optional<VersionId> start_;
   std::optional<VersionId> last_;

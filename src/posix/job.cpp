@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/text.hpp"
+#include "client/api/run_handle.hpp"
 #include "posix/leftovers.hpp"
 #include "posix/open_file.hpp"
 #include "posix/restart.hpp"
@@ -48,9 +49,10 @@ Job::Job(const Settings& settings, const Names& names, const Mpi& mpi)
       mpi(mpi),
       me{mpi.rank(), mpi.ranks(), mpi.broadcast("exec-" + random_token(8)), 0, settings.take_over},
       run(Store::connect({.config = settings.config, .timeout = settings.timeout}).run(settings.run)),
+      has_spool(!client::RunHandle::of(run).context->spool.folder.empty()),
       stubs(names, settings.run, me.job),
       unshared(stubs, me.rank, me.ranks),
-      committed(run) {
+      committed(run, last_commit) {
   const std::optional<Version> version = claim_run(*this);
   if (me.rank == 0) {
     for (const Found& file : move_in(names, stubs).real) old_real_files.insert(fingerprint_of(file.about));
@@ -80,6 +82,11 @@ void Job::note_opening(const std::string& name) {
   signs.opened_name = name;
 }
 
+void Job::note_sync() {
+  last_commit.wait();
+  signs.synced |= draft->has_changes();
+}
+
 void Job::publish_sizes() const {
   for (OpenFile* file : open_files) file->publish_size();
   has_unpublished_sizes = false;
@@ -87,6 +94,7 @@ void Job::publish_sizes() const {
 
 void Job::start_draft() {
   draft.emplace(me.rank, unshared, [this] {
+    last_commit.wait();
     return run.begin_next(me, {.deadline = settings.deadline, .step = step + 1, .history = settings.history});
   });
 }

@@ -22,6 +22,7 @@ struct Signs {
   std::string opened_name;        ///< which was this one.
   bool opened_after_end = false;  ///< That came after a sign.
   std::uint64_t held = 0;  ///< The epoch of the first meeting at which an open file held up the commit.
+  bool synced = false;     ///< The program has asked for some of it to be durable.
 };
 
 /// A real file's inode, size and time of change.
@@ -45,6 +46,8 @@ struct Job {
 
   void note_end();
   void note_opening(const std::string& name);
+  /// A sync is for the checkpoint that is being written, or else for the last.
+  void note_sync();
   /// Gives the stubs the sizes that this rank's writes have reached.
   void publish_sizes() const;
   void start_draft();
@@ -54,8 +57,10 @@ struct Job {
   const Mpi& mpi;
   const Participant me;
   const Run run;
+  const bool has_spool;
   Stubs stubs;
   Unshared unshared;
+  LastCommit last_commit;
   Committed committed;
   std::optional<Draft> draft;  ///< Never empty.
   std::int64_t step = 0;       ///< Of the last version.

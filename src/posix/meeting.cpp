@@ -48,18 +48,21 @@ void wait_for_close(Job& job, std::int64_t opened) {
 }  // namespace
 
 void meet(Job& job) {
+  job.last_commit.check();
   job.publish_sizes();
   ++job.epoch;
-  std::array<std::int64_t, 8> facts{static_cast<std::int64_t>(job.signs.ended),
+  std::array<std::int64_t, 9> facts{static_cast<std::int64_t>(job.signs.ended),
                                     static_cast<std::int64_t>(job.signs.opened),
                                     job.signs.opened_after_end,
                                     job.draft->has_changes(),
                                     file_being_written(job) != nullptr,
                                     job.draft->has_news(),
                                     job.committed.has_read_start(),
-                                    job.me.rank == 0 && Clock::now() >= job.next_look};
+                                    job.me.rank == 0 && Clock::now() >= job.next_look,
+                                    job.signs.synced || !job.has_spool};
   job.mpi.keep_largest(facts);
-  const auto [ended, opened, opened_after_end, has_changes, is_writing, has_news, has_read, looks] = facts;
+  const auto [ended, opened, opened_after_end, has_changes, is_writing, has_news, has_read, looks, waits] =
+      facts;
 
   if (looks != 0) look_for_bypass(job);
   if (has_news != 0) job.draft->share(job.mpi);
@@ -70,13 +73,14 @@ void meet(Job& job) {
   if (is_writing != 0) return wait_for_close(job, opened);
   if (opened_after_end != 0 || opened > ended) fail_late_opening(job, ended);
   if (has_changes != 0) check_has_restarted(job, has_read != 0);
-  commit_checkpoint(job);
+  commit_checkpoint(job, waits != 0);
   job.signs = {};
 }
 
 void part(Job& job) {
   job.mpi.barrier();
   meet(job);
+  job.last_commit.wait();
   if (const OpenFile* file = file_being_written(job))
     fail(Errc::refused, "{} is still open for writing, so its checkpoint is not saved", quote(file->name()));
   const Census census = take_census(job);

@@ -126,6 +126,7 @@ Changes& OpenFile::change(bool empties) {
         fail_errno("touch the stub of " + quote(name_));
     }
     file.changed = true;
+    if ((flags_ & O_DSYNC) != 0) job_.note_sync();
     file.pin = open_file(fmt::format("/proc/self/fd/{}", stub_.get()), O_PATH);
     if (job_.settings.end == End::close) check_one_file(job_, file);
   }

@@ -2,7 +2,7 @@
 
 import os
 import subprocess
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -35,7 +35,8 @@ class Site:
     folder: Path
     mpi: str = "openmpi"
     env: Mapping[str, str] = field(default_factory=dict)
-    on_host: Sequence[object] = ()  # What starts each rank's command.
+    on_host: Sequence[object] = tuple(os.environ.get("CAIRN_ON_HOST", "").split())  # Starts each rank.
+    meanwhile: Callable[[], object] = field(default=lambda: None)  # What the test does while a job runs.
 
     def __post_init__(self) -> None:
         self.folder.mkdir(exist_ok=True)
@@ -47,6 +48,7 @@ class Site:
         with subprocess.Popen(words, env=env, cwd=self.folder, text=True, stdin=subprocess.DEVNULL,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as job:
             try:
+                self.meanwhile()
                 output, _ = job.communicate(timeout=PATIENCE_S)
             finally:
                 job.terminate()  # Unlike a kill, this lets mpirun end its ranks.

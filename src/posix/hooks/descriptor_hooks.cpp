@@ -24,7 +24,10 @@ int on_stub(const char* name, int descriptor, const Call& call) {
 }
 
 int sync_file(const char* name, int descriptor) {
-  with_job(name, [](Job& job) { job.unshared.post(); });
+  with_job(name, [](Job& job) {
+    job.unshared.post();
+    job.note_sync();
+  });
   return on_stub(name, descriptor, [](int stub) { return stub < 0 ? -1 : 0; });
 }
 

@@ -318,6 +318,10 @@ int finalise(const Call& call) {
   HOOK(int, P##MPI_Finalize) {                                                                               \
     return finalise([&] { return NEXT(P##MPI_Finalize)(); });                                                \
   }                                                                                                          \
+  HOOK(int, P##MPI_Abort, Word communicator, int code) {                                                     \
+    before_leaving("MPI_Abort");                                                                             \
+    return NEXT(P##MPI_Abort)(communicator, code);                                                           \
+  }                                                                                                          \
   HOOK(int, P##MPI_Barrier, Word communicator) {                                                             \
     return meet_after("MPI_Barrier", communicator, [&] { return NEXT(P##MPI_Barrier)(communicator); });      \
   }                                                                                                          \

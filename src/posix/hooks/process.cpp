@@ -99,7 +99,12 @@ void stop(std::string_view call, std::string_view why) {
   say(message);
   if (has_mpi) {
     state().mutex.lock();
-    if (state().job) (void)attempt([&] { state().job->draft->abort(message); });
+    if (state().job) {
+      (void)attempt([&] { state().job->draft->abort(message); });
+      if (const auto saved = attempt([] { state().job->last_commit.wait(); });
+          !saved.ok() && saved.failure().message != why)
+        say(saved.failure().message);
+    }
     let_launcher_read();
     (void)attempt([&] { state().mpi->abort(stopped_code); });
   }
@@ -145,6 +150,14 @@ void finish_job() {
     forget_open_files();
     state().job.reset();
   });
+}
+
+void before_leaving(const char* call) try {
+  if (Inside::now() || !job_runs() || is_child()) return;
+  const Inside inside;
+  current_job().last_commit.wait();
+} catch (const std::exception& error) {
+  stop(call, error.what());
 }
 
 bool job_runs() { return process != nullptr && state().phase == Phase::running && !is_forked(); }

@@ -32,8 +32,10 @@ void leave_environment();
 /// All ranks call these, after MPI_Init and before MPI_Finalize.
 void start_job();
 void finish_job();
+/// The program ends without MPI_Finalize, and takes its last checkpoint to be saved.
+void before_leaving(const char* call);
 
-/// Between those two, and not in a forked child.
+/// Between MPI_Init and MPI_Finalize, and not in a forked child.
 bool job_runs();
 /// Null before MPI_Init.
 const Mpi* running_mpi();
