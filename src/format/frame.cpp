@@ -28,13 +28,14 @@ class Contest {
     return {codec_, static_cast<std::uint32_t>(raw_.size()), codec_ == Codec::raw ? raw_ : out_.first(size_)};
   }
 
-  void run(const FrameHint& hint, Effort effort) {
+  void run(const FrameHint& hint, Effort effort, codec::LastSearch& last) {
     if (effort == Effort::none) return;
     if (raw_.size() < codec::min_survey_bytes) return try_zstd();
     // zstd is several times slower than prediction, so it must promise a gain.
     const double margin = effort == Effort::best ? 1.03 : 1.25;
     const double entropy = codec::entropy_share(raw_);
-    const auto prospect = codec::find_grid(raw_, hint);
+    const auto prospect =
+        codec::find_grid(raw_, hint, codec::best_isa(), effort == Effort::best ? nullptr : &last);
     // Text and packed structs have rows and columns too, but their short repeats escape the samples.
     constexpr double structured_entropy = 0.7;
     const bool structured = effort == Effort::best && entropy < structured_entropy;
@@ -96,6 +97,7 @@ FrameSizes stated_sizes(ByteView bytes) {
 
 struct FrameEncoder::Scratch {
   codec::ZstdEncoder zstd;
+  codec::LastSearch last_search;
   Buffer trial = Buffer::allocate(limits::frame_bytes);
 };
 
@@ -106,7 +108,7 @@ FrameBody FrameEncoder::compress(ByteView raw, const FrameHint& hint, Effort eff
   require(!raw.empty() && raw.size() <= limits::frame_bytes, "a frame has 1 to frame_bytes raw bytes");
   require(out.size() >= raw.size(), "there is room for a frame's body");
   Contest contest(raw, out, scratch_->zstd, scratch_->trial.span());
-  contest.run(hint, effort);
+  contest.run(hint, effort, scratch_->last_search);
   return contest.winner();
 }
 

@@ -54,7 +54,7 @@ using FrameHeader = std::array<std::byte, frame_header_bytes>;
 /// `checksum` is the crc32c of the body's bytes, with no seed.
 FrameHeader frame_header(const FrameBody& body, std::uint32_t checksum, std::uint32_t seed);
 
-/// Chooses a codec for each frame from that frame alone. Keeps scratch memory. For one thread at a time.
+/// Chooses a codec for each frame. Keeps scratch memory. For one thread at a time.
 class FrameEncoder {
  public:
   FrameEncoder();

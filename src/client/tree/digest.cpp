@@ -1,6 +1,7 @@
 #include "client/tree/digest.hpp"
 
 #define XXH_INLINE_ALL
+#include <isa-l/crc64.h>
 #include <xxhash.h>
 
 #include <boost/algorithm/hex.hpp>
@@ -33,8 +34,10 @@ std::string Digest::value() const { return canonical(XXH3_128bits_digest(&state_
 std::string digest_of(ByteView bytes) { return canonical(XXH3_128bits(bytes.data(), bytes.size())); }
 
 std::uint64_t digest_at(std::uint64_t offset, ByteView bytes) {
-  const std::array<std::uint64_t, 2> both{offset, XXH3_64bits(bytes.data(), bytes.size())};
-  return XXH3_64bits(both.data(), sizeof both);
+  const std::array<std::uint64_t, 3> all{
+      offset, bytes.size(),
+      crc64_ecma_refl(0, reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size())};
+  return XXH3_64bits(all.data(), sizeof all);
 }
 
 std::string name_for(std::string_view text) { return boost::algorithm::hex_lower(digest_of(bytes_of(text))); }

@@ -97,9 +97,18 @@ void check_epoch(const Entry& file, Range range, std::span<const Write* const> w
 Write Log::write(std::uint64_t offset, ByteView bytes, std::uint64_t epoch) {
   if (offset > most_file_bytes - bytes.size())
     fail(Errc::invalid, "no file has room for {} bytes at offset {}", bytes.size(), offset);
-  Write write{{.offset = offset, .length = bytes.size(), .rank = rank_, .at = size_},
-              epoch,
-              digest_at(offset, bytes)};
+  Write write{{.offset = offset, .length = bytes.size(), .rank = rank_, .at = size_}, epoch};
+  // Each part is still in the cache for its digest.
+  for (std::size_t done = 0; done < bytes.size(); done += log_block_bytes) {
+    const ByteView part = bytes.subspan(done, std::min(bytes.size() - done, log_block_bytes));
+    append(part);
+    write.digest += digest_at(offset + done, part);
+  }
+  return write;
+}
+
+void Log::append(ByteView bytes) {
+  open_block_.reserve(log_block_bytes);
   while (!bytes.empty()) {
     const ByteView part = bytes.first(std::min(bytes.size(), log_block_bytes - open_block_.size()));
     const bool whole = part.size() == log_block_bytes;
@@ -111,7 +120,6 @@ Write Log::write(std::uint64_t offset, ByteView bytes, std::uint64_t epoch) {
     size_ += part.size();
     bytes = bytes.subspan(part.size());
   }
-  return write;
 }
 
 Write Log::truncate(std::uint64_t size, std::uint64_t epoch) const {
@@ -128,16 +136,16 @@ void Log::finish() {
 
 void fold(std::vector<Write>& writes, Write next) {
   if (next.extent.length == 0) return;
-  for (; !writes.empty(); writes.pop_back()) {
-    Write& last = writes.back();
-    if (last.epoch != next.epoch || !last.kept.empty() || !next.kept.empty() ||
-        !absorb(last.extent, next.extent))
-      break;
-    next.extent = last.extent;
-    next.digest += last.digest;
-    next.appends |= last.appends;
-  }
-  writes.push_back(std::move(next));
+  const auto joins = [](Write& last, const Write& after) {
+    if (last.epoch != after.epoch || !last.kept.empty() || !after.kept.empty() ||
+        !absorb(last.extent, after.extent))
+      return false;
+    last.digest += after.digest;
+    last.appends |= after.appends;
+    return true;
+  };
+  if (writes.empty() || !joins(writes.back(), next)) return writes.push_back(std::move(next));
+  while (writes.size() > 1 && joins(writes.end()[-2], writes.back())) writes.pop_back();
 }
 
 void sort_by_age(std::vector<Write>& writes) {

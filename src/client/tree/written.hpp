@@ -33,6 +33,8 @@ class Log {
   void finish();
 
  private:
+  void append(ByteView bytes);
+
   std::uint32_t rank_;
   PutBlock put_;
   std::uint64_t size_ = 0;

@@ -12,6 +12,7 @@ namespace {
 constexpr std::size_t places = 8;  ///< Samples are spread over this many places in a frame.
 constexpr std::size_t samples = places * lanes;
 constexpr std::uint32_t most_record_elements = 64;
+constexpr int frames_between_searches = 15;
 
 /// The bits that `samples` elements need after one difference at each of the `lags`, averaged over
 /// `Rounds` sets of them. None lies in the first `reach` elements, which is at least the sum of the lags.
@@ -164,7 +165,23 @@ CAIRN_KERNEL inline std::uint32_t guess_plane(ByteView elements, std::uint32_t r
 }
 
 template <class U>
-CAIRN_KERNEL inline std::optional<Prospect> complete_grid(ByteView raw, Grid grid) {
+CAIRN_KERNEL inline std::array<std::uint32_t, 2> costs_of_row(ByteView elements, std::uint32_t row) {
+  const CloseSampler<U> close(elements, row + 1);
+  return {close.cost(1), close.cost(1, row)};
+}
+
+template <class U>
+CAIRN_KERNEL inline bool still_stands(ByteView elements, const LastSearch& last) {
+  if (2 * std::size_t{std::max(2 * last.grid.row, last.grid.plane)} * sizeof(U) > elements.size())
+    return false;
+  constexpr std::uint32_t slack = samples * bits_of<U> / 32;
+  return std::ranges::equal(
+      costs_of_row<U>(elements, last.grid.row), last.costs,
+      [](std::uint32_t now, std::uint32_t then) { return now < then + slack && then < now + slack; });
+}
+
+template <class U>
+CAIRN_KERNEL inline std::optional<Prospect> complete_grid(ByteView raw, Grid grid, LastSearch& last) {
   const ByteView elements = raw.subspan(grid.head);
   const std::size_t count = elements.size() / sizeof(U);
   if (std::size_t{grid.row} + grid.plane >= count) grid.plane = 0;
@@ -183,14 +200,23 @@ CAIRN_KERNEL inline std::optional<Prospect> complete_grid(ByteView raw, Grid gri
 
   grid.records = grid.row <= most_record_elements && down < both && down + samples * bits_of<U> / 8 < along;
   if (guessed && !grid.records) grid.plane = guess_plane<U>(elements, grid.row);
+  if (guessed) last = {grid, costs_of_row<U>(elements, grid.row), frames_between_searches};
   return Prospect{grid, static_cast<double>(lowest + 2 * samples) / (samples * bits_of<U>)};
 }
 
 }  // namespace
 
-std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa) {
+std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa, LastSearch* last) {
+  LastSearch none;
+  if (last == nullptr || hint.type != Type::bytes) last = &none;
+  const auto stands = [&]<class U>(U) {
+    return with_isa(isa, [&]() CAIRN_KERNEL { return still_stands<U>(raw.subspan(last->grid.head), *last); });
+  };
   std::optional<Grid> grid;
-  if (hint.type == Type::bytes) {
+  if (last->frames_left > 0 && with_width(last->grid.width, stands)) {
+    --last->frames_left;
+    grid = last->grid;
+  } else if (hint.type == Type::bytes) {
     grid = with_isa(isa, [&]() CAIRN_KERNEL { return guess_elements(raw); });
     if (!grid) return std::nullopt;
   } else {
@@ -199,7 +225,7 @@ std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa) 
             static_cast<std::uint32_t>(std::min(row * hint.plane_rows, raw.size()))};
   }
   return with_width(grid->width, [&]<class U>(U) {
-    return with_isa(isa, [&]() CAIRN_KERNEL { return complete_grid<U>(raw, *grid); });
+    return with_isa(isa, [&]() CAIRN_KERNEL { return complete_grid<U>(raw, *grid, *last); });
   });
 }
 

@@ -1,7 +1,8 @@
 // Looks at a few samples of a frame, to tell which codecs are worth their time. Each look costs a small
-// part of a copy, and remembers nothing, so one frame's kind never misleads the next.
+// part of a copy.
 #pragma once
 
+#include <array>
 #include <optional>
 
 #include "format/codec/grid.hpp"
@@ -18,9 +19,18 @@ struct Prospect {
   double share = 1;  ///< A rough idea of how much of its size the frame will keep. Smooth data does better.
 };
 
+/// The last search for the grid of untyped bytes, which costs a third as much as prediction. It stands for
+/// the next few frames if their samples cost the same, so one frame's kind does not mislead another.
+struct LastSearch {
+  Grid grid;
+  std::array<std::uint32_t, 2> costs{};  ///< Without the rows, and with them.
+  int frames_left = 0;
+};
+
 /// The grid on which prediction looks best, if it looks better than none. What the hint leaves open is
 /// guessed from the bytes.
-std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa = best_isa());
+std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa = best_isa(),
+                                  LastSearch* last = nullptr);
 
 /// The share of its size that `raw` would keep if each byte were entropy coded alone.
 double entropy_share(ByteView raw);

@@ -242,6 +242,26 @@ TEST_F(Predicted, TheSurveyFindsElementsInPlainBytes) {
   }
 }
 
+TEST_F(Predicted, ASearchStandsOnlyForFramesLikeItsOwn) {
+  const auto found = [](const samples::Block& block, std::size_t header, LastSearch* last) {
+    const Grid grid =
+        find_grid(bytes_of(samples::untyped(block, header).bytes), {}, best_isa(), last).value().grid;
+    return std::tuple(grid.width, grid.head, grid.row, grid.plane);
+  };
+  const auto doubles = samples::waves<double>(30, 10);
+  LastSearch first;
+  const auto grid = found(doubles, 0, &first);
+  LastSearch last = first;
+  EXPECT_EQ(found(doubles, 0, &last), grid);
+  EXPECT_EQ(last.frames_left, first.frames_left - 1);
+  EXPECT_EQ(found(doubles, 3, &last), found(doubles, 3, nullptr));
+  for (const auto& other :
+       {samples::waves<double>(47, 10), samples::waves<float>(30, 10), samples::particles(1000)}) {
+    last = first;
+    EXPECT_EQ(found(other, 0, &last), found(other, 0, nullptr));
+  }
+}
+
 TEST_F(Predicted, TheSurveyPromisesNothingForRandomBytes) {
   for (int seed = 0; seed < 20; ++seed) {
     const std::string raw = samples::noise(limits::frame_bytes, seed).bytes;
