@@ -1,4 +1,4 @@
-"""With a spool, `cairn exec` commits in the background. See unchanged/cases/background.py."""
+"""With a spool, `cairn exec` commits in the background. See unchanged/call_cases/background.py."""
 
 import os
 import signal

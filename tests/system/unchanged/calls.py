@@ -1,4 +1,4 @@
-"""Small programs for two ranks, which know nothing of Cairn: calls.py NAME runs one of those in cases/."""
+"""Small programs for two ranks, which know nothing of Cairn: calls.py NAME runs one of those in call_cases."""
 
 import importlib
 import sys
@@ -10,10 +10,10 @@ mpi4py.rc.initialize = False
 mpi4py.rc.finalize = False
 from mpi4py import MPI  # noqa: E402
 
-from cases.kit import CASES, save  # noqa: E402
+from call_cases.kit import CASES, save  # noqa: E402
 
-for module in Path(__file__).with_name("cases").glob("[a-z]*.py"):
-    importlib.import_module(f"cases.{module.stem}")
+for module in Path(__file__).with_name("call_cases").glob("[a-z]*.py"):
+    importlib.import_module(f"call_cases.{module.stem}")
 
 
 def main(name: str) -> None:

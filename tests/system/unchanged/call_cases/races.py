@@ -5,7 +5,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from cases.kit import CASES, LARGE, WORLD, case, create, end, first_alone, got, in_turn, open_together
+from call_cases.kit import CASES, LARGE, WORLD, case, create, end, first_alone, got, in_turn, open_together
 
 
 @case

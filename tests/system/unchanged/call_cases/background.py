@@ -9,7 +9,7 @@ from pathlib import Path
 
 from mpi4py import MPI
 
-from cases.kit import CASES, LARGE, LIBC, WORLD, case, create, end, open_together, save
+from call_cases.kit import CASES, LARGE, LIBC, WORLD, case, create, end, open_together, save
 
 
 def reach(point: str) -> None:
@@ -19,7 +19,8 @@ def reach(point: str) -> None:
         time.sleep(0.01)
 
 
-def after_two_checkpoints(work: Callable[[], object], before_close: Callable[[MPI.File], object] = id) -> None:
+def after_two_checkpoints(work: Callable[[], object],
+                          before_close: Callable[[MPI.File], object] = id) -> None:
     save("chk.1", "first")
     file = open_together("chk.2", MPI.MODE_WRONLY)
     file.Write_at_all(WORLD.rank * LARGE, bytes([WORLD.rank]) * LARGE)

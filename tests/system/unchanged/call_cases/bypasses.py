@@ -4,7 +4,7 @@ import os
 import subprocess
 from pathlib import Path
 
-from cases.kit import LIBC, WORLD, case, create, first_alone
+from call_cases.kit import LIBC, WORLD, case, create, first_alone
 
 
 @first_alone

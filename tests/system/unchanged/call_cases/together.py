@@ -7,7 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from mpi4py import MPI
 
-from cases.kit import LARGE, WORLD, case, create, end, in_turn, open_together
+from call_cases.kit import LARGE, WORLD, case, create, end, in_turn, open_together
 
 
 @case
@@ -111,6 +111,22 @@ def appends_in_turn() -> None:
         with in_turn():
             file.write(b"the same")
         WORLD.bcast(None, root=1)
+    end()
+
+
+@case
+def sizes_in_turn() -> None:
+    """Each rank writes where it finds the file's end."""
+    file = create()
+    for ask in (lambda: os.fstat(file).st_size, lambda: os.stat("chk").st_size,
+                lambda: os.lseek(file, 0, os.SEEK_END)):
+        for turn in (0, 1) * 2:
+            WORLD.Barrier()
+            size = ask()
+            WORLD.Barrier()
+            if WORLD.rank == turn:
+                os.pwrite(file, b"rank %d" % turn, size)
+    os.close(file)
     end()
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from mpi4py import MPI
 
-from cases.kit import WORLD, case, create, end, got, open_together, save
+from call_cases.kit import WORLD, case, create, end, got, open_together, save
 
 
 @case

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import numpy as np
 
-from cases.kit import LARGE, LIBC, create, first_alone
+from call_cases.kit import LARGE, LIBC, create, first_alone
 
 
 @first_alone

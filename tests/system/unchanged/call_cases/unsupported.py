@@ -7,7 +7,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from cases.kit import LIBC, case, create, first_alone, got, open_together
+from call_cases.kit import LIBC, case, create, first_alone, got, open_together
 
 
 @case
