@@ -4,7 +4,7 @@
 //   exec_bench allreduce PREFIX                                           prints the microseconds of a small
 //   one
 //
-// Only `native` calls Cairn. With $SYNC, files are synced before their close.
+// Only `native` calls Cairn. There are $STEPS checkpoints. With $SYNC, files are synced before their close.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -15,7 +15,7 @@
 
 namespace {
 
-constexpr int side = 128, variables = 4, cells = side * side * side, ranks = 4, steps = 4;
+constexpr int side = 128, variables = 4, cells = side * side * side, ranks = 4;
 
 /// Smooth, with noise in its last digits.
 std::vector<double> make_fields(int rank) {
@@ -83,9 +83,11 @@ void time_checkpoints(const std::string& mode, const std::string& prefix, int ra
   const std::vector<double> fields = make_fields(rank);
   std::optional<cairn::Run> run;
   if (mode == "native") run = cairn::Store::connect().run(prefix);
+  const char* given = std::getenv("STEPS");
+  const int steps = given == nullptr ? 4 : std::stoi(given);
   for (int step = 1; step <= steps; ++step) {
     const std::string name = prefix + std::to_string(step);
-    ::usleep(600'000);  // For the drain.
+    ::usleep(300'000);  // For the drain.
     MPI_Barrier(MPI_COMM_WORLD);
     const double start = MPI_Wtime();
     if (run) put_blocks(*run, step, rank, fields);
