@@ -19,7 +19,7 @@ struct FileUse {
   bool for_all = false;
   bool writes = false;
   bool reads = false;
-  Word group = 0;  ///< If it writes: a communicator of the ranks that have opened it.
+  Word group = 0;  ///< If only some ranks have opened it to write: a communicator of those.
 };
 
 /// The checkpoints' files that are open through MPI. The job's lock guards it.
@@ -159,7 +159,8 @@ auto with_mpi(const char* call, const Work& work) try {
 void wait_for_group(const char* call, const FileUse& use) {
   if (!use.writes) return;
   before_signal(call);
-  with_mpi(call, [&](const Mpi& mpi) { mpi.barrier(use.group); });
+  if (use.for_all) check_thread(call);
+  with_mpi(call, [&](const Mpi& mpi) { use.for_all ? mpi.barrier() : mpi.barrier(use.group); });
 }
 
 /// MPI-IO takes a kind of file system before a colon.
@@ -194,7 +195,7 @@ int open_mpi_file(FileOpen real, Word communicator, const char* path, Word mode,
     return real(communicator, path, mode, hints, file);
   };
   const int code = use.for_all ? meet_around(call, about, open) : during(about, open);
-  if (code == 0 && use.writes)
+  if (code == 0 && use.writes && !use.for_all)
     use.group = with_mpi(call, [&](const Mpi& mpi) { return mpi.copy_of(communicator); });
   with_job(call, [&, hints = hints](Job& job) {
     if (use.writes) job.mpi.free_info(hints);
@@ -209,7 +210,8 @@ int change_file(const char* name, MpiFile file, const Call& call, bool closes = 
   const auto use = use_of_file(outermost, file);
   if (!use) return call();
   if (closes) with_job(name, [&](Job&) { mpi_files().erase(file); });
-  if (closes && use->writes) with_mpi(name, [&](const Mpi& mpi) { mpi.free_communicator(use->group); });
+  if (closes && use->writes && !use->for_all)
+    with_mpi(name, [&](const Mpi& mpi) { mpi.free_communicator(use->group); });
   return use->for_all ? meet_around(name, {}, call) : during({}, call);
 }
 
