@@ -65,11 +65,13 @@ struct stat OpenFile::look() const {
 }
 
 std::uint64_t OpenFile::size() const {
-  std::uint64_t size = look().st_size;
+  std::uint64_t size = 0;
   for (const OpenFile* other : job_.open_files) {
     if (other->id_ == id_) size = std::max(size, other->unpublished_size_);
   }
-  return size;
+  // Else this rank has given no signal since its last write, so its turn goes on.
+  if (size == 0) refresh_stub(stub_.get());
+  return std::max<std::uint64_t>(size, look().st_size);
 }
 
 void OpenFile::grow_to(std::uint64_t size) {
@@ -79,7 +81,9 @@ void OpenFile::grow_to(std::uint64_t size) {
 
 // One byte at the end can only grow the stub, whatever other ranks do meanwhile.
 void OpenFile::publish_size() {
-  if (unpublished_size_ > 0) write_at(stub_, one_zero, std::exchange(unpublished_size_, 0) - 1);
+  if (unpublished_size_ == 0) return;
+  write_at(stub_, one_zero, std::exchange(unpublished_size_, 0) - 1);
+  refresh_stub(stub_.get());
 }
 
 Changes& OpenFile::changes() {

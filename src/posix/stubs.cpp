@@ -30,6 +30,13 @@ std::optional<StubName> parse_stub(std::string_view leaf) {
   return StubName{at == 0 ? "" : leaf.substr(1, at - 1), owner};
 }
 
+void refresh_stub(int from, const char* path) {
+  struct statx about{};
+  if (::statx(from, path, AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_SIZE | STATX_MTIME, &about) != 0 &&
+      errno != ENOENT && errno != ESTALE)
+    fail_errno("ask for the size of a stub");
+}
+
 Stubs::Stubs(const Names& names, std::string_view run, std::string_view token)
     : names_(names),
       owner_(files::name_for(run).substr(0, run_digits) + files::name_for(token).substr(0, job_digits)) {}

@@ -27,6 +27,10 @@ enum class Mark : std::uint8_t {
   ended,        ///< This one is about an epoch, in place of a file: a rank has seen the sign of an end in it.
 };
 
+/// NFS keeps a host's writes to itself, and remembers a file's size for up to a minute. This has it send the
+/// former and ask for the latter. `path` is relative to the descriptor `from`, and may be empty.
+void refresh_stub(int from, const char* path = "");
+
 class Stubs {
  public:
   Stubs(const Names& names, std::string_view run, std::string_view token);

@@ -19,6 +19,7 @@ OPEN_MPI = {"plm": "isolated", "pml": "ob1", "btl": "self,vader", "btl_vader_sin
             "oob_tcp_if_include": "lo", "mpi_yield_when_idle": "1", "odls_base_sigkill_timeout": "0"}
 ENVIRONMENT = {f"OMPI_MCA_{name}": value for name, value in OPEN_MPI.items()} | {
     "UCX_TLS": "self,posix", "OMP_NUM_THREADS": "1", "OPENBLAS_NUM_THREADS": "1"}
+ON_NFS = os.environ.get("CAIRN_ON_HOST", "").split()  # See tests/nfs/run.sh.
 LAUNCHERS = {
     "openmpi": ["mpirun.openmpi", "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--host",
                 "localhost"],
@@ -35,7 +36,7 @@ class Site:
     folder: Path
     mpi: str = "openmpi"
     env: Mapping[str, str] = field(default_factory=dict)
-    on_host: Sequence[object] = tuple(os.environ.get("CAIRN_ON_HOST", "").split())  # Starts each rank.
+    on_host: Sequence[object] = ()  # What starts each rank's command.
     meanwhile: Callable[[], object] = field(default=lambda: None)  # What the test does while a job runs.
 
     def __post_init__(self) -> None:
@@ -57,7 +58,7 @@ class Site:
 
     def exec(self, ranks: int, flags: Sequence[object], *argv: object, succeeds: bool = True,
              **env: str) -> str:
-        command = [BIN / "cairn", "exec", self.run, *flags, "--", *argv]
+        command = [*ON_NFS, BIN / "cairn", "exec", self.run, *flags, "--", *argv]
         return self.launch(ranks, *command, succeeds=succeeds, **env)
 
     def saved(self) -> list[int]:

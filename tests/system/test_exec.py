@@ -68,7 +68,7 @@ def test_a_compiled_program(shared: Cluster, run: str, tmp_path: Path, mpi: str,
 
 @pytest.fixture
 def two_hosts(shared: Cluster, run: str, tmp_path: Path) -> Iterator[Site]:
-    """Odd and even ranks talk by TCP, and see the folder through two mounts of their own."""
+    """Odd and even ranks talk by TCP, and see the folder through two mounts that cache sizes and names."""
     if not os.access("/dev/fuse", os.R_OK | os.W_OK):
         pytest.skip("this user may not use FUSE")
     enter = ["sh", "-c", f'cd {tmp_path}/host$((OMPI_COMM_WORLD_RANK % 2)) && exec "$@"', "sh"]
@@ -77,7 +77,7 @@ def two_hosts(shared: Cluster, run: str, tmp_path: Path) -> Iterator[Site]:
     with contextlib.ExitStack() as mounts:
         for host in tmp_path / "host0", tmp_path / "host1":
             host.mkdir()
-            options = ["-f", "--no-allow-other", "-o", "attr_timeout=0,entry_timeout=0"]
+            options = ["-f", "--no-allow-other", "-o", "attr_timeout=60,entry_timeout=60"]
             mount = mounts.enter_context(subprocess.Popen(["bindfs", *options, site.folder, host]))
             mounts.callback(mount.terminate)
             wait_for("the mount", host.is_mount)
@@ -91,6 +91,14 @@ def test_h5py_on_two_hosts(two_hosts: Site) -> None:
 def test_a_read_gets_what_another_host_has_written(two_hosts: Site) -> None:
     program = [sys.executable, PROGRAMS / "calls.py", "small_read_by_a_send"]
     assert "was given b'abcc'" in two_hosts.exec(2, ONE_FILE, *program, succeeds=False)
+
+
+@pytest.mark.parametrize("case", ["appends_in_turn", "sizes_in_turn"])
+def test_a_rank_sees_how_far_another_host_has_written(two_hosts: Site, tmp_path: Path, case: str) -> None:
+    program = [sys.executable, PROGRAMS / "calls.py", case]
+    Site(two_hosts.cluster, two_hosts.run, tmp_path / "plain").launch(2, *program)
+    two_hosts.exec(2, ["--match", "chk*", "--end", "done"], *program)
+    assert two_hosts.files(1) == files_in(tmp_path / "plain", "chk")
 
 
 def test_folders_on_two_hosts(two_hosts: Site, tmp_path: Path) -> None:

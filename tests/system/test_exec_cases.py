@@ -36,7 +36,7 @@ def refusal(site: Site, case: str, flags: Sequence[str] = BY_MARKER) -> str:
     ("by_threads", 1), ("appends_in_turn", 1), ("size_after_a_gather", 1), ("end_is_only_read", 2),
     ("size_before_a_collective_write", 1), ("in_order", 1), ("back_from_a_link", 1), ("scanned", 1),
     ("written_over", 3), ("read_after_a_collective_write", 1), ("slower_rank_reads_ahead", 1),
-    ("nothing_is_posted", 1)])
+    ("nothing_is_posted", 1), ("sizes_in_turn", 1)])
 def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: str, versions: int) -> None:
     if case in ("size_before_a_collective_write", "in_order", "read_after_a_collective_write"):
         site.env = {"OMPI_MCA_io": "romio321"}

@@ -18,6 +18,7 @@ int on_stub(const char* name, int descriptor, const Call& call) {
   if (!is_checkpoint_descriptor(descriptor)) return call(descriptor);
   const int stub = with_file(name, descriptor, [](OpenFile& file) {
     current_job().publish_sizes();
+    refresh_stub(file.stub());
     return file.stub();
   });
   return call(stub);

@@ -211,9 +211,12 @@ std::optional<std::string> name_for_call(const char* call, int folder, const cha
 std::optional<std::string> stub_for_call(const char* call, int folder, const char* path) {
   const auto name = name_for_call(call, folder, path);
   if (!name) return std::nullopt;
-  return with_job(call, [&](Job& job) {
+  return with_job(call, [&](Job& job) -> std::optional<std::string> {
     job.publish_sizes();
-    return has_stub(job, *name) ? std::optional(job.stubs.path_of(*name)) : std::nullopt;
+    if (!has_stub(job, *name)) return std::nullopt;
+    std::string stub = job.stubs.path_of(*name);
+    refresh_stub(AT_FDCWD, stub.c_str());
+    return stub;
   });
 }
 
