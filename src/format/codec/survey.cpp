@@ -165,18 +165,19 @@ CAIRN_KERNEL inline std::uint32_t guess_plane(ByteView elements, std::uint32_t r
 }
 
 template <class U>
-CAIRN_KERNEL inline std::array<std::uint32_t, 2> costs_of_row(ByteView elements, std::uint32_t row) {
-  const CloseSampler<U> close(elements, row + 1);
-  return {close.cost(1), close.cost(1, row)};
+CAIRN_KERNEL inline std::array<std::uint32_t, 3> costs_on(ByteView elements, const Grid& grid) {
+  const CloseSampler<U> close(elements, grid.plane + grid.row + 1);
+  return {close.cost(1), close.cost(1, grid.row), close.cost(1, grid.row, grid.plane)};
 }
 
 template <class U>
 CAIRN_KERNEL inline bool still_stands(ByteView elements, const LastSearch& last) {
-  if (2 * std::size_t{std::max(2 * last.grid.row, last.grid.plane)} * sizeof(U) > elements.size())
+  if (last.frames_left == 0 || last.grid.width != sizeof(U) ||
+      2 * std::size_t{std::max(2 * last.grid.row, last.grid.plane)} * sizeof(U) > elements.size())
     return false;
   constexpr std::uint32_t slack = samples * bits_of<U> / 32;
   return std::ranges::equal(
-      costs_of_row<U>(elements, last.grid.row), last.costs,
+      costs_on<U>(elements, last.grid), last.costs,
       [](std::uint32_t now, std::uint32_t then) { return now < then + slack && then < now + slack; });
 }
 
@@ -186,6 +187,11 @@ CAIRN_KERNEL inline std::optional<Prospect> complete_grid(ByteView raw, Grid gri
   const std::size_t count = elements.size() / sizeof(U);
   if (std::size_t{grid.row} + grid.plane >= count) grid.plane = 0;
   if (grid.row + 1 + lanes > count) grid.row = grid.plane = 0;
+  if (grid.row == 0 && still_stands<U>(elements, last)) {
+    --last.frames_left;
+    grid.row = last.grid.row;
+    grid.plane = last.grid.plane;
+  }
   const bool guessed = grid.row == 0;
   if (guessed) grid.row = guess_row<U>(elements);
 
@@ -200,7 +206,7 @@ CAIRN_KERNEL inline std::optional<Prospect> complete_grid(ByteView raw, Grid gri
 
   grid.records = grid.row <= most_record_elements && down < both && down + samples * bits_of<U> / 8 < along;
   if (guessed && !grid.records) grid.plane = guess_plane<U>(elements, grid.row);
-  if (guessed) last = {grid, costs_of_row<U>(elements, grid.row), frames_between_searches};
+  if (guessed) last = {grid, costs_on<U>(elements, grid), frames_between_searches};
   return Prospect{grid, static_cast<double>(lowest + 2 * samples) / (samples * bits_of<U>)};
 }
 
@@ -209,14 +215,8 @@ CAIRN_KERNEL inline std::optional<Prospect> complete_grid(ByteView raw, Grid gri
 std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa, LastSearch* last) {
   LastSearch none;
   if (last == nullptr || hint.type != Type::bytes) last = &none;
-  const auto stands = [&]<class U>(U) {
-    return with_isa(isa, [&]() CAIRN_KERNEL { return still_stands<U>(raw.subspan(last->grid.head), *last); });
-  };
   std::optional<Grid> grid;
-  if (last->frames_left > 0 && with_width(last->grid.width, stands)) {
-    --last->frames_left;
-    grid = last->grid;
-  } else if (hint.type == Type::bytes) {
+  if (hint.type == Type::bytes) {
     grid = with_isa(isa, [&]() CAIRN_KERNEL { return guess_elements(raw); });
     if (!grid) return std::nullopt;
   } else {

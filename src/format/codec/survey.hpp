@@ -19,11 +19,12 @@ struct Prospect {
   double share = 1;  ///< A rough idea of how much of its size the frame will keep. Smooth data does better.
 };
 
-/// The last search for the grid of untyped bytes, which costs a third as much as prediction. It stands for
-/// the next few frames if their samples cost the same, so one frame's kind does not mislead another.
+/// The last search for the rows and planes of untyped bytes, which costs a third as much as prediction. It
+/// stands for the next few frames if their samples cost the same, so one frame's kind does not mislead
+/// another.
 struct LastSearch {
   Grid grid;
-  std::array<std::uint32_t, 2> costs{};  ///< Without the rows, and with them.
+  std::array<std::uint32_t, 3> costs{};  ///< Along one, two and three dimensions.
   int frames_left = 0;
 };
 
