@@ -1,4 +1,4 @@
-"""Small programs for two ranks, which know nothing of Cairn: calls.py NAME runs one of those in call_cases."""
+"""Small programs for two ranks, which know nothing of Cairn: calls.py NAME runs one from call_cases."""
 
 import importlib
 import sys

@@ -6,7 +6,8 @@ import subprocess
 import sys
 from pathlib import Path
 
-from call_cases.kit import LARGE, LIBC, WORLD, case, create, end, first_alone, got, in_turn, open_together, save
+from call_cases.kit import (LARGE, LIBC, WORLD, case, create, end, first_alone, got, in_turn, open_together,
+                            save)
 
 
 @case

@@ -3,6 +3,7 @@
 import os
 import random
 import subprocess
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from mpi4py import MPI
@@ -118,8 +119,9 @@ def appends_in_turn() -> None:
 def sizes_in_turn() -> None:
     """Each rank writes where it finds the file's end."""
     file = create()
-    for ask in (lambda: os.fstat(file).st_size, lambda: os.stat("chk").st_size,
-                lambda: os.lseek(file, 0, os.SEEK_END)):
+    ways: list[Callable[[], int]] = [lambda: os.fstat(file).st_size, lambda: os.stat("chk").st_size,
+                                     lambda: os.lseek(file, 0, os.SEEK_END)]
+    for ask in ways:
         for turn in (0, 1) * 2:
             WORLD.Barrier()
             size = ask()
