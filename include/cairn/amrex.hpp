@@ -4,7 +4,7 @@
 // A MultiFab called NAME becomes:
 //   the block NAME/layout   its BoxArray, component count and ghost width
 //   the array NAME          its valid cells by AMReX's indices, with the component as a last coordinate
-//   the array NAME/rims     a row for each box: its ghost cells, and its own values of what it shares
+//   the array NAME/rims     for each box and axis: its ghost cells, and its own values of what it shares
 // Level L of a hierarchy is the MultiFab NAME/level/L.
 #pragma once
 
@@ -26,6 +26,7 @@ struct SavedLayout {
   int components = 0;
   amrex::IntVect ghosts;
   GhostCells ghost_cells = GhostCells::save;
+  int format = 2;  ///< In 1, which release 0.4.0 wrote, a rim is one row.
 };
 
 /// How the calls below reach a MultiFab on a GPU, unless they are given another way.
@@ -43,7 +44,6 @@ inline void gpu_copy(void*, const void*, std::size_t, Direction) {
 
 namespace detail {
 
-constexpr int layout_format = 1;
 constexpr std::size_t dimensions = AMREX_SPACEDIM;
 constexpr int most_levels = 64;
 
@@ -54,7 +54,7 @@ inline std::string level_name(const std::string& name, int level) {
 /// The format, dimensions, components and GhostCells, then vectors: the ghost width, the index type, and each
 /// box's ends.
 inline std::vector<std::int32_t> encode(const SavedLayout& layout) {
-  std::vector<std::int32_t> words{layout_format, dimensions, layout.components,
+  std::vector<std::int32_t> words{layout.format, dimensions, layout.components,
                                   static_cast<int>(layout.ghost_cells)};
   const auto add = [&](const amrex::IntVect& vector) {
     words.insert(words.end(), vector.begin(), vector.end());
@@ -122,16 +122,34 @@ inline amrex::Box saved_part(const SavedLayout& layout, int index) {
   return layout.ghost_cells == GhostCells::save ? amrex::grow(box, layout.ghosts) : box;
 }
 
-inline Box rim_row(const SavedLayout& layout, int index) {
-  const amrex::Long cells = saved_part(layout, index).numPts() - core_of(layout.boxes, index).numPts();
-  return {{index, 0}, {1, cells * layout.components}};
+/// A part of a rim: the cells of `whole` that are not in `core`, and their place in the array of rims.
+struct Side {
+  amrex::Box whole, core;
+  Box place;
+};
+
+inline int sides_of(const SavedLayout& layout) { return layout.format == 1 ? 1 : dimensions; }
+
+/// The two ends along one axis together are a box, in which the codec finds neighbours and components.
+inline Side side_of(const SavedLayout& layout, int index, int side) {
+  amrex::Box whole = saved_part(layout, index);
+  const amrex::Box core = core_of(layout.boxes, index);
+  if (layout.format == 1)
+    return {whole, core, {{index, 0}, {1, (whole.numPts() - core.numPts()) * layout.components}}};
+  for (int axis = side + 1; axis < AMREX_SPACEDIM; ++axis)
+    whole.setRange(axis, core.smallEnd(axis), core.length(axis));
+  Box place{{index, side, 0}, {1, 1, layout.components}};
+  for (int axis = AMREX_SPACEDIM; axis-- > 0;) {
+    place.start.push_back(0);
+    place.count.push_back(whole.length(axis) - (axis == side ? core.length(axis) : 0));
+  }
+  return {whole, amrex::Box(whole).setRange(side, core.smallEnd(side), core.length(side)), place};
 }
 
-/// Visits the rim's (i, j, k, component) in Fortran order.
+/// Visits the side's (i, j, k, component) in Fortran order.
 template <class Visit>
-void for_each_in_rim(const SavedLayout& layout, int index, const Visit& visit) {
-  const amrex::Box whole = saved_part(layout, index);
-  const amrex::Box core = core_of(layout.boxes, index);
+void for_each_in_side(const SavedLayout& layout, const Side& side, const Visit& visit) {
+  const auto& [whole, core, place] = side;
   const amrex::Dim3 low = amrex::lbound(whole);
   const amrex::Dim3 high = amrex::ubound(whole);
   for (int component = 0; component < layout.components; ++component) {
@@ -289,12 +307,15 @@ void save(Transaction& transaction, const std::string& name, const amrex::FabArr
       const DeviceScope scope(transaction, device);
       transaction.put_box(name, with_components(part, layout.components), cells_in(fab, part));
     }
-    Window window(fab.dataPtr() + fab.size(), device);
     const auto values = fab.const_array();
-    rim.clear();
-    for_each_in_rim(layout, index,
-                    [&](int i, int j, int k, int n) { rim.push_back(window.at(values.ptr(i, j, k, n))); });
-    transaction.put_box(rims, rim_row(layout, index), {rim.data(), type_of<Value>(), {}});
+    for (int number = 0; number < sides_of(layout); ++number) {
+      const Side side = side_of(layout, index, number);
+      Window window(fab.dataPtr() + fab.size(), device);
+      rim.clear();
+      for_each_in_side(layout, side,
+                       [&](int i, int j, int k, int n) { rim.push_back(window.at(values.ptr(i, j, k, n))); });
+      transaction.put_box(rims, side.place, {rim.data(), type_of<Value>(), {}});
+    }
   }
 }
 
@@ -328,7 +349,7 @@ inline SavedLayout layout_of(const Version& version, const std::string& name) {
                     std::to_string(dimensions) + " dimensions");
   };
   constexpr std::size_t head = 4;
-  demand(words.size() > head && words[0] == layout_format && words[1] == dimensions &&
+  demand(words.size() > head && (words[0] == 1 || words[0] == 2) && words[1] == dimensions &&
          (words.size() - head) % (2 * dimensions) == 0);
   const auto vector = [&](std::size_t number) { return amrex::IntVect(&words[head + number * dimensions]); };
   demand(words[2] > 0 && (words[3] == 0 || words[3] == 1) && vector(0).allGE(0) && vector(1).allGE(0) &&
@@ -338,7 +359,8 @@ inline SavedLayout layout_of(const Version& version, const std::string& name) {
     demand(vector(number).allLE(vector(number + 1)));
     boxes.push_back(amrex::Box(vector(number), vector(number + 1), boxes.ixType()));
   }
-  return {amrex::BoxArray(std::move(boxes)), words[2], vector(0), static_cast<GhostCells>(words[3])};
+  return {amrex::BoxArray(std::move(boxes)), words[2], vector(0), static_cast<GhostCells>(words[3]),
+          words[0]};
 }
 
 /// Fills this rank's boxes, on any number of ranks, none of which waits for another. A MultiFab that is not
@@ -372,10 +394,14 @@ void restore(const Version& version, const std::string& name, amrex::FabArray<Fa
     std::vector<std::vector<Value>> rims;
     requests.clear();
     for (std::size_t values = 0; next != field.IndexArray().end() && values < batch_values; ++next) {
-      const Box row = rim_row(layout, *next);
-      if (row.count[1] == 0) continue;
-      requests.push_back({row, {rims.emplace_back(row.count[1]).data(), type_of<Value>(), {}}});
-      values += rims.back().size();
+      for (int number = 0; number < sides_of(layout); ++number) {
+        const Box place = side_of(layout, *next, number).place;
+        std::size_t count = 1;
+        for (const auto extent : place.count) count *= extent;
+        if (count == 0) continue;
+        requests.push_back({place, {rims.emplace_back(count).data(), type_of<Value>(), {}}});
+        values += count;
+      }
     }
     read_all(version.on_device({}), name + "/rims", requests);
     for (const RegionRequest& request : requests) {
@@ -383,7 +409,8 @@ void restore(const Version& version, const std::string& name, amrex::FabArray<Fa
       const auto values = field.array(index);
       Window window(field[index].dataPtr() + field[index].size(), device);
       const auto* saved = static_cast<const Value*>(request.into.data);
-      for_each_in_rim(layout, index, [&](int i, int j, int k, int n) {
+      const Side side = side_of(layout, index, static_cast<int>(request.region.start[1]));
+      for_each_in_side(layout, side, [&](int i, int j, int k, int n) {
         if (values.contains(i, j, k)) window.at(values.ptr(i, j, k, n)) = *saved;
         ++saved;
       });

@@ -157,6 +157,48 @@ TEST_P(Adapter, GhostCellsComeBackOnCoarsenedBoxes) {
   EXPECT_EQ(wrong_values(field, 0.5, true), 0);
 }
 
+TEST_P(Adapter, RimsThatAreOneRowComeBack) {
+  const amrex::Box box = amrex::convert(amrex::Box(IntVect(0), IntVect(5)), GetParam());
+  MultiFab field = filled(BoxArray(box), 0);
+  auto first = run.begin(1);
+  cairn::amr::save(first, "field", field);
+  first.commit();
+
+  std::vector<std::byte> layout = run.open(1).get("field/layout");
+  layout[0] = std::byte{1};
+  std::vector<double> rim;
+  amrex::LoopOnCpu(field.fabbox(0), components, [&](int i, int j, int k, int n) {
+    if (!amrex::enclosedCells(box).contains(i, j, k)) rim.push_back(value_at(i, j, k, n));
+  });
+  cairn::WriteOptions options;
+  options.base = 1;
+  auto second = run.begin(2, {}, options);
+  second.put("field/layout", layout);
+  second.erase_array("field/rims");
+  second.put_box("field/rims", {{0, 0}, {1, static_cast<std::int64_t>(rim.size())}},
+                 {rim.data(), cairn::Type::f64, {}});
+  second.commit();
+  field.setVal(unset);
+  cairn::amr::restore(run.open(2), "field", field);
+  EXPECT_EQ(wrong_values(field, 0, true), 0);
+}
+
+TEST_P(Adapter, DerivedComponentsAreNotStoredInGhostCellsEither) {
+  constexpr int width = AMREX_D_PICK(8000, 70, 14);
+  const BoxArray boxes(amrex::convert(amrex::Box(IntVect(0), IntVect(width)), GetParam()));
+  MultiFab field(boxes, share_of(boxes, 0, 1), components, width / 2);
+  const auto values = field.array(0);
+  amrex::LoopOnCpu(field.fabbox(0), components, [&](int i, int j, int k, int n) {
+    values(i, j, k, n) = n == 0 ? 1 + amrex::Random() : values(i, j, k, 0) * values(i, j, k, n - 1);
+  });
+  cairn::StoreOptions options;
+  options.effort = cairn::StoreOptions::Effort::best;
+  auto transaction = cairn::Store::connect(options).run(run.name()).begin(1);
+  cairn::amr::save(transaction, "field", field);
+  const cairn::WriteStats stats = transaction.commit();
+  EXPECT_LT(stats.stored_bytes, stats.bytes / 3);
+}
+
 TEST_P(Adapter, LevelsThatTheVersionLacksAreCleared) {
   const cairn::Version version = save(1, 1, 0, GhostCells::save);
   Levels state(2);
