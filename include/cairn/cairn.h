@@ -246,6 +246,8 @@ typedef struct cairn_write_options {
   cairn_history_mode history;
   /// Without it, a version with no bytes on any rank is aborted if the newest fit one has some.
   uint64_t allow_empty;
+  /// Above 0, unchanged blocks refer to the bytes of up to this many of the job's last versions.
+  uint64_t reuse;
 } cairn_write_options;
 
 typedef struct cairn_write_stats {
@@ -257,6 +259,7 @@ typedef struct cairn_write_stats {
   uint64_t spooled_bytes;  ///< What passed through the spool's disk.
   int64_t blocked_ns;      ///< After cairn_commit_async: for how long the begin and the puts had to wait.
   char blocked_by[256];    ///< The main reason, if they did.
+  uint64_t reused_bytes;   ///< What this rank put and did not have to send.
 } cairn_write_stats;
 
 /// Begins the job's next version, under an ID that the store gives to all its ranks.

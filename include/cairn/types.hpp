@@ -74,6 +74,12 @@ struct WriteOptions {
   /// some, as it would displace that restart point. Turn it on for a version that means only its attributes.
   /// Rank 0's counts. See journal/all-or-nothing.md.
   bool allow_empty = false;
+  /// Above 0, a block or box that this rank has put unchanged into the job's last committed version refers to
+  /// those bytes. After this many such versions in a row, one is sent whole, so none needs more older ones.
+  /// With half of the data unchanged, it halves the stall. It is off because the digests cost CPU time, and
+  /// versions then share their fate. Turn it on if much of the state is static. See
+  /// journal/unchanged-blocks.md.
+  std::uint32_t reuse = 0;
 };
 
 struct WriteStats {
@@ -85,6 +91,7 @@ struct WriteStats {
   /// After commit_async: for how long begin and the puts had to wait, and the main reason, if they did.
   std::chrono::nanoseconds blocked{0};
   std::string blocked_by;
+  std::uint64_t reused_bytes = 0;  ///< What this rank put and did not have to send.
 };
 
 enum class State : std::uint8_t { open, finished, committed, persisted, aborted, lost, pruned };

@@ -43,7 +43,9 @@ void mark_heirs_unfit(CoordinatorState& state, const Record& base) {
   std::vector<TxnId> line{base.txn};
   for (std::size_t i = 0; i < line.size(); ++i) {
     const auto& heirs = state.ledger.run(state.ledger.at(line[i]).run).heirs;
-    for (auto [heir, end] = heirs.equal_range(line[i]); heir != end; ++heir) line.push_back(heir->second);
+    for (auto [heir, end] = heirs.equal_range(line[i]); heir != end; ++heir) {
+      if (state.ledger.at(heir->second).inherits()) line.push_back(heir->second);
+    }
   }
   for (std::size_t i = line.size() - 1; i > 0; --i) {
     if (state.ledger.at(line[i]).readable()) mark(state, line[i], {.unfit = true});

@@ -36,3 +36,13 @@ def test_every_kind_of_put_passes_through_the_spool(small_cluster: Path, tmp_pat
     assert_same(version.get("gaps"), smooth[::2, ::3])
     assert_same(version.array("u")[:, :], smooth[::2, ::3])
     assert version.get("stream").tobytes() == rough.tobytes() + b"tail"
+
+
+def test_unchanged_blocks_are_not_sent(run: cairn.Run) -> None:
+    values = np.arange(100.0)
+    for reused in (0, 400, 0):
+        values[1] += 1
+        with run.begin_next(reuse=1) as tx:
+            tx.put_many({"even": values[::2], "odd": values[1::2]})
+        assert tx.stats().reused_bytes == reused
+        assert_same(run.open().get("even"), values[::2])

@@ -317,6 +317,7 @@ def tally(calls: list[Call]) -> dict[str, int]:
             "refusals": sum(call.op.startswith("forbidden_") and call.error == "refused" for call in calls),
             "intruders": sum(call.error == "refused" for call in facts.of("intrude")),
             "spooled": sum(call.ok and call.result.get("spooled_bytes", 0) > 0 for call in facts.of("wait")),
+            "reused": sum(call.ok and call.result.get("reused_bytes", 0) > 0 for call in facts.of("wait")),
             "died_with_full_spool": done["full_spool"],
             "stores_compared": catalog_rules.stores_compared(facts),
             "waits_for_room": sum(call.ok and call.result["room_wait_s"] > 0 for call in facts.of("wait"))}

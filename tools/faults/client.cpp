@@ -154,6 +154,7 @@ class Client {
     options.deadline = cairn::Millis(request.value("deadline_ms", options.deadline.count()));
     options.room_wait = cairn::Millis(request.value("room_wait_ms", options.room_wait.count()));
     if (request.contains("base")) options.base = request.at("base");
+    options.reuse = request.value("reuse", 0U);
     options.step = 10 * request.at("version").get<std::int64_t>();
     return options;
   }
@@ -182,7 +183,9 @@ class Client {
   Json put(const Id& id, const Json& request) {
     Json sent = Json::object();
     for (const auto& [key, size] : request.at("sizes").items()) {
-      const Json identity = {id.first, id.second, request.at("job"), request.at("attempt"), key};
+      const Json identity = key.ends_with("static")
+                                ? Json{id.first, id.second / 10, key}
+                                : Json{id.first, id.second, request.at("job"), request.at("attempt"), key};
       const bool field = key.ends_with("field") && size.get<std::size_t>() % 8 == 0;
       const std::string block = make_block(identity.dump(), size, field);
       open_.at(id).put(key, block.data(), block.size(), {field ? cairn::Type::f64 : cairn::Type::bytes});
@@ -222,6 +225,7 @@ class Client {
     const cairn::WriteStats stats = commit.wait();
     return {{"room_wait_s", std::chrono::duration<double>(stats.room_wait).count()},
             {"spooled_bytes", stats.spooled_bytes},
+            {"reused_bytes", stats.reused_bytes},
             {"blocked_s", std::chrono::duration<double>(stats.blocked).count()},
             {"blocked_by", stats.blocked_by}};
   }

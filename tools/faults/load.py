@@ -16,7 +16,7 @@ from .lineage import KEEP, Heirs, Unfit, tend
 from .readers import Look, Reader, read_versions, saved_versions
 from .spools import Spoolers
 from .tiers import browse
-from .writers import Writers
+from .writers import Reusers, Writers
 
 RUNS_EACH = 3
 LOOKS = (Reader.watch, Reader.watch, Reader.follow, Reader.analyse, Reader.analyse, Reader.move,
@@ -60,7 +60,8 @@ class Load:
             return partial(Reader(runs, f"{seed} {name}", connect).work, look)
 
         for run in runs_of([self.name]):
-            yield Writers(run, f"{seed} {run}", version_bytes, self.connect, self.recorder).work
+            kind = Reusers if run.endswith("-1") else Writers
+            yield kind(run, f"{seed} {run}", version_bytes, self.connect, self.recorder).work
         yield Spoolers(self.spool, f"{seed} {self.spool}", version_bytes, self.connect, self.recorder).work
         for number, look in enumerate(LOOKS):
             yield reader(look, runs_of([self.name, *peers]), f"{self.name} {number}", self.connect)

@@ -5,6 +5,7 @@ import random
 import threading
 import time
 from collections.abc import Callable
+from typing import Any
 
 from .client import Client, Job
 from .history import Recorder, Txn
@@ -162,3 +163,15 @@ class Writers:
 
             self.straggler = threading.Timer(delay, finish_late)
             self.straggler.start()
+
+
+class Reusers(Writers):
+    """Each rank also puts a block that seldom changes, and is then not sent."""
+
+    def step(self, op: str, version: int, attempt: int = 0, who: list[int] | None = None,
+             **args: Any) -> bool:
+        if op == "begin":
+            args["reuse"] = 3
+        if op == "put":
+            args["sizes"]["static"] = self.version_bytes // 8
+        return super().step(op, version, attempt, who, **args)

@@ -85,7 +85,7 @@ module cairn_c_types
     integer(c_int64_t) :: deadline_ms = 0, room_wait_ms = 0, refuse_when_full = 0
     integer(c_size_t) :: agreed_count = 0
     type(c_ptr) :: agreed = c_null_ptr
-    integer(c_int64_t) :: history = 0, allow_empty = 0
+    integer(c_int64_t) :: history = 0, allow_empty = 0, reuse = 0
   end type
 
   type, bind(c) :: c_write_stats
@@ -93,6 +93,7 @@ module cairn_c_types
     integer(c_int64_t) :: bytes = 0, stored_bytes = 0, room_wait_ns = 0, finished_ns = 0
     integer(c_int64_t) :: spooled_bytes = 0, blocked_ns = 0
     character(kind=c_char) :: blocked_by(256) = c_null_char
+    integer(c_int64_t) :: reused_bytes = 0
   end type
 
   type, bind(c) :: c_array_info

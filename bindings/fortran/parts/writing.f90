@@ -14,6 +14,7 @@ module cairn_writing
     integer(int64) :: spooled_bytes = 0  !< What passed through the spool's disk.
     integer(int64) :: blocked_ns = 0  !< After cairn_commit_async: for how long the begin and the puts had to wait.
     character(256) :: blocked_by = ''  !< The main reason, if they did.
+    integer(int64) :: reused_bytes = 0  !< What this rank put and did not have to send.
   end type
 
   abstract interface
@@ -38,7 +39,7 @@ contains
 
   !> Begins the job's next version, under an ID that the store gives to all its ranks.
   subroutine cairn_begin_next(run, transaction, me, step, time, base, attributes, agreed, deadline_ms, &
-    room_wait_ms, refuse_when_full, stat, errmsg, history, allow_empty)
+    room_wait_ms, refuse_when_full, stat, errmsg, history, allow_empty, reuse)
     type(cairn_run), intent(in) :: run
     type(cairn_transaction), intent(inout) :: transaction
     type(cairn_participant), intent(in), optional :: me
@@ -50,11 +51,12 @@ contains
     character(*), intent(inout), optional :: errmsg
     integer, intent(in), optional :: history  !< How a step follows the run's restart point.
     logical, intent(in), optional :: allow_empty
+    class(*), intent(in), optional :: reuse
 
     call cairn_begin(run, transaction=transaction, me=me, step=step, time=time, base=base, &
       attributes=attributes, deadline_ms=deadline_ms, room_wait_ms=room_wait_ms, &
       refuse_when_full=refuse_when_full, stat=stat, errmsg=errmsg, agreed=agreed, history=history, &
-      allow_empty=allow_empty)
+      allow_empty=allow_empty, reuse=reuse)
   end subroutine
 
   subroutine cairn_transaction_id(transaction, id, stat, errmsg)
@@ -68,7 +70,7 @@ contains
 
   !> Without an ID, this is cairn_begin_next.
   subroutine cairn_begin(run, id, transaction, me, step, time, base, attributes, deadline_ms, room_wait_ms, &
-    refuse_when_full, stat, errmsg, agreed, history, allow_empty)
+    refuse_when_full, stat, errmsg, agreed, history, allow_empty, reuse)
     type(cairn_run), intent(in) :: run
     class(*), intent(in), optional :: id
     type(cairn_transaction), intent(inout) :: transaction
@@ -84,6 +86,8 @@ contains
     type(cairn_attribute), intent(in), optional :: agreed(:)
     integer, intent(in), optional :: history
     logical, intent(in), optional :: allow_empty  !< A version with no bytes may follow one that has some.
+    !> Unchanged blocks refer to the bytes of up to this many of the job's last versions.
+    class(*), intent(in), optional :: reuse
     character(kind=c_char), allocatable, target :: job(:)
     type(attribute_holder), target :: held_attributes, held_agreed
     integer(int64), target :: version, step_number, base_id
@@ -111,6 +115,7 @@ contains
     if (present(refuse_when_full)) options%refuse_when_full = merge(1, 0, refuse_when_full)
     if (present(history)) options%history = history
     if (present(allow_empty)) options%allow_empty = merge(1, 0, allow_empty)
+    options%reuse = natural_from(reuse, 'reuse', code)
     if (code == cairn_ok .and. present(id)) then
       code = c_begin(run%handle, version, participant, options, transaction%handle)
     else if (code == cairn_ok) then
@@ -306,7 +311,7 @@ contains
     theirs%struct_size = c_sizeof(theirs)
     code = c_stats(transaction%handle, theirs)
     stats = cairn_write_stats(theirs%bytes, theirs%stored_bytes, theirs%room_wait_ns, theirs%finished_ns, &
-      theirs%spooled_bytes, theirs%blocked_ns, transfer(theirs%blocked_by, stats%blocked_by))
+      theirs%spooled_bytes, theirs%blocked_ns, transfer(theirs%blocked_by, stats%blocked_by), theirs%reused_bytes)
     stats%blocked_by(index(stats%blocked_by, c_null_char):) = ''
     call finish(code, stat, errmsg)
   end subroutine

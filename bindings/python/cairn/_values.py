@@ -144,6 +144,8 @@ class WriteStats:
     """Time that this rank was held back for room."""
     finished: float
     """When all of this rank's shards were durable, as time.time() counts; 0 until then."""
+    reused_bytes: int
+    """What this rank put and did not have to send."""
     spooled_bytes: int
     """What passed through the spool's disk."""
     blocked: float

@@ -79,6 +79,7 @@ py::object to_python(const WriteStats& stats) {
                  {"room_wait", stats.room_wait},
                  {"finished", stats.finished.time_since_epoch()},
                  {"spooled_bytes", stats.spooled_bytes},
+                 {"reused_bytes", stats.reused_bytes},
                  {"blocked", stats.blocked},
                  {"blocked_by", stats.blocked_by}});
 }

@@ -33,7 +33,7 @@ std::optional<bool> to_mark(py::handle given) {
 py::object begin(const RunHandle& self, py::handle id, py::handle who, py::handle deadline,
                  py::handle when_full, py::handle room_wait, const py::dict& attributes, py::handle step,
                  py::handle time, py::handle base, const py::dict& agreed, py::handle history,
-                 bool allow_empty) {
+                 bool allow_empty, py::handle reuse) {
   const auto version = id.is_none() ? std::nullopt : std::optional(to_version(id));
   const Participant me = to_participant(who);
   WriteOptions options{to_millis(deadline, "the deadline"), to_when_full(when_full),
@@ -42,6 +42,7 @@ py::object begin(const RunHandle& self, py::handle id, py::handle who, py::handl
   options.agreed = to_attributes(agreed);
   options.history = to_history(history);
   options.allow_empty = allow_empty;
+  options.reuse = to_whole<std::uint32_t>(reuse, "reuse");
   options.step = to_optional<std::int64_t>(step, "the step");
   if (!time.is_none()) options.time = to_real(time, "the time");
   options.base = to_optional<VersionId>(base, "the base");

@@ -29,6 +29,7 @@ WriteOptions options_from(const cairn_write_options* options) {
     fail(Errc::invalid, "history is {}, which is none of the CAIRN_HISTORY_ values", theirs.history);
   ours.history = static_cast<History>(theirs.history);
   ours.allow_empty = theirs.allow_empty != 0;
+  ours.reuse = static_cast<std::uint32_t>(std::min<std::uint64_t>(theirs.reuse, UINT32_MAX));
   return ours;
 }
 
@@ -166,7 +167,8 @@ cairn_code cairn_stats(const cairn_transaction* transaction, cairn_write_stats* 
                              finished.count(),
                              ours.spooled_bytes,
                              ours.blocked.count(),
-                             {}};
+                             {},
+                             ours.reused_bytes};
     ours.blocked_by.copy(theirs.blocked_by, sizeof theirs.blocked_by - 1);
     write_sized(theirs, stats, "cairn_write_stats");
   });

@@ -8,6 +8,7 @@
 #include "client/cluster/home.hpp"
 #include "client/context/begun_versions.hpp"
 #include "client/context/commit_habit.hpp"
+#include "client/context/sent_blocks.hpp"
 #include "client/segments/effort_budget.hpp"
 #include "client/segments/memory_pool.hpp"
 #include "client/segments/page_cache.hpp"
@@ -46,6 +47,7 @@ class Context : public std::enable_shared_from_this<Context> {
   CommitHabit habit;
   const std::string token = random_token(12);
   const BegunVersions begun;
+  SentBlocks sent;
   Session session;
   Home home{session};
   ParallelFor crew;

@@ -99,6 +99,7 @@ Writer::Writer(Turn turn, Context& context, commit::Report& report, VersionId ve
     fail(Errc::refused, "the nodes run an older release than this client; upgrade them");
   txn_ = admitted.txn;
   nonce_ = admitted.nonce;
+  if (options.reuse > 0) reuse_.emplace(context.sent, SentBlocks::Rank(run_, me.rank), txn_, admitted.lender);
   // It waits only once it is admitted, or the ranks that are ahead would count it as absent.
   for (const auto& earlier : std::exchange(turn.awaited, {})) {
     const Instant began = Clock::now();
@@ -137,7 +138,8 @@ void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, boo
     return add_cells(key, {std::string(key), layout}, SpreadCells::flat(bytes.data(), bytes.size()));
   if (borrow) borrows_ = true;
   try {
-    borrow ? intake_.borrow(key, bytes, layout) : intake_.copy(key, bytes, layout);
+    if (!reuse_ || !reused({std::string(key), layout}, SpreadCells::flat(bytes.data(), bytes.size())))
+      borrow ? intake_.borrow(key, bytes, layout) : intake_.copy(key, bytes, layout);
   } catch (...) {
     fail_put(key);
   }
@@ -168,12 +170,37 @@ void Writer::put_cells(std::string_view key, const Point& count, const Source& c
 
 void Writer::add_cells(std::string_view name, Piece piece, const SpreadCells& cells) {
   try {
+    if (reuse_ && reused(piece, cells)) return count_put(cells.bytes());
     if (device_) return void(stream(std::move(piece), cells.source(device_)));
     intake_.copy_cells(std::move(piece), cells.map());
   } catch (...) {
     fail_put(name);
   }
   count_put(cells.bytes());
+}
+
+bool Writer::reused(const Piece& start, const SpreadCells& cells) {
+  if (cells.region.empty()) return false;
+  const RaisedFlag streaming(streaming_);
+  const CellMap map = cells.map();
+  const bool in_place = !device_ && map.dense();
+  const PutQueue::Source source = device_ ? cells.source(device_) : nullptr;
+  const Buffer part = in_place ? Buffer() : Buffer::allocate(limits::frame_bytes);
+  std::uint64_t done = 0;
+  const auto next = [&]() -> ByteView {
+    check_stop(stop_.get_token());
+    ++gauge_->progress;
+    if (source) return part.span().first(source(part.data(), part.size()));
+    const std::uint64_t size = std::min<std::uint64_t>(limits::frame_bytes, map.end() - done);
+    const std::uint64_t at = std::exchange(done, done + size);
+    if (in_place || size == 0) return {map.memory() + (in_place ? at : 0), size};
+    map.gather(at, part.span().first(size));
+    return part.span().first(size);
+  };
+  if (!reuse_->refers_to(start, std::ref(next))) return false;
+  const std::lock_guard lock(mutex_);
+  stats_.reused_bytes += map.end();
+  return true;
 }
 
 DeviceCopy Writer::set_device(DeviceCopy copy) {
@@ -352,6 +379,7 @@ void Writer::run() {
   intake_.discard();
   Status outcome = conclude(std::move(trouble));
   seat_.reset();
+  if (reuse_ && committing_) reuse_->end(outcome.ok());
   // The outcome frees the program to reuse what it lent, and a connection may still be letting go of that.
   if (borrows_) nothing_is_read.wait();
   const std::lock_guard lock(mutex_);
@@ -381,14 +409,15 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
     BaseIndex base(context_, run_, *options_.base, {context_.options.timeout, stop_.get_token()});
     note_tree_changes(base, list, *erasures_, me_.rank);
   }
-  const SortedKeys keys = list.sort(me_.rank, seat_->party(), erasures_);
+  SortedKeys keys = list.sort(me_.rank, seat_->party(), erasures_);
+  if (reuse_) keys = reuse_->completed(std::move(keys));
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
   await_room(segments.totals().footprint + keys.bytes);
 
   const Instant sealed = Clock::now();
   commit::Receipt receipt{segments.totals(), keys.entries, segments.finish()};
   context_.effort_budget.waited(Clock::now() - sealed);
-  receipt.totals.blocks = list.blocks();
+  receipt.totals.blocks = list.blocks() + (reuse_ ? reuse_->blocks() : 0);
   {
     const std::lock_guard lock(mutex_);
     receipt.totals.bytes = stats_.bytes;
@@ -427,6 +456,7 @@ void Writer::await_room(std::uint64_t wanted) {
 
 void Writer::hand_in(const SortedKeys& keys, const commit::Receipt& receipt) {
   handed_in_ = true;
+  if (reuse_) reuse_->note_handed_in(keys);
   seat_->update([&](commit::Writing& writing, const Standing&) {
     writing.receipt = receipt;
     return true;

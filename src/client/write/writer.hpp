@@ -5,6 +5,7 @@
 #include "client/context/context.hpp"
 #include "client/write/base_index.hpp"
 #include "client/write/put_queue.hpp"
+#include "client/write/reuse.hpp"
 
 namespace cairn::client {
 
@@ -71,6 +72,8 @@ class Writer {
   /// `name` is the key or the array.
   void add_cells(std::string_view name, Piece piece, const SpreadCells& cells);
   std::uint64_t stream(Piece piece, const PutQueue::Source& source);
+  /// Whether the block has been put by reference to the lender's.
+  bool reused(const Piece& start, const SpreadCells& cells);
   void count_put(std::uint64_t bytes);
 
   void run();
@@ -98,6 +101,7 @@ class Writer {
   PutQueue intake_;
   std::optional<BaseIndex> base_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
+  std::optional<Reuse> reuse_;
   std::atomic<bool> committing_ = false;
   std::atomic<bool> in_background_;  ///< A guess, until commit is called.
   std::atomic<bool> borrows_ = false;

@@ -120,6 +120,7 @@ struct Verdict {
   Millis report_within{0};              ///< How long its home may keep mere progress to itself.
   std::uint32_t nonce = 0;              ///< For the names of the rank's packs.
   std::optional<HighWater> high_water;  ///< Once the version has committed.
+  TxnId lender = TxnId::none;           ///< The version whose bytes the rank may refer to.
 
   bool final() const { return state != State::open; }
   bool refusal() const { return final() && txn == TxnId::none; }

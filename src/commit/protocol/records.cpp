@@ -33,7 +33,7 @@ VersionInfo describe(const Record& record) {
           .reason = has_loss ? explain(*record.loss) : record.ending.message,
           .step = record.step,
           .time = record.time,
-          .base = record.base_id(),
+          .base = record.named_base(),
           .times = record.times,
           .parent = record.parent,
           .abandoned = record.abandoned};

@@ -38,10 +38,11 @@ struct Totals {
   bool operator==(const Totals&) const = default;
 };
 
-/// The committed version that another inherits from.
+/// The committed version that another inherits from, or only borrows unchanged bytes from.
 struct Base {
   VersionId version = 0;
   TxnId txn = TxnId::none;
+  std::uint32_t lenders = 0;  ///< If it only lends: how many versions in a row do, with itself.
 
   bool operator==(const Base&) const = default;
 };
@@ -111,6 +112,9 @@ struct Record {
   bool abandoned = false;    ///< Set only in answers.
 
   std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
+  bool inherits() const { return base && base->lenders == 0; }
+  /// The base that its writers gave.
+  std::optional<VersionId> named_base() const { return inherits() ? base_id() : std::nullopt; }
   bool readable() const { return state == State::committed || state == State::persisted; }
   /// The archive alone can give all of it, as far as is known. Only such a version is shown as persisted.
   bool archived() const { return state == State::persisted && !loss; }

@@ -18,6 +18,8 @@ void check_name(const char* what, std::string_view name, std::size_t most) {
 void check_writing(const Writing& writing) {
   check_rank(writing.rank, writing.ranks);
   if (writing.options.deadline <= 0ms) fail(Errc::invalid, "the deadline must be above zero");
+  if (writing.options.base && writing.options.reuse > 0)
+    fail(Errc::invalid, "a version cannot have both a base and the option reuse");
   std::size_t bytes = 0;
   for (const auto& [name, value] : writing.options.attributes) bytes += name.size() + value.size();
   std::size_t agreed_bytes = 0;

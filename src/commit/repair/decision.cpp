@@ -11,7 +11,7 @@ namespace {
 
 BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
   BuildTask task{.txn = version.record.txn, .nonces = version.build_nonces};
-  if (version.record.base) {
+  if (version.record.inherits()) {
     const Record& base = ledger.at(version.record.base->txn);
     task.base = base.root;
     task.base_entries = base.totals.blocks + base.totals.bytes / limits::segment_bytes;

@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "base/units.hpp"
 #include "commit/ledger/branch_check.hpp"
+#include "commit/ledger/lender.hpp"
 #include "commit/ledger/parent_choice.hpp"
 #include "commit/protocol/nonces.hpp"
 #include "commit/protocol/timing.hpp"
@@ -108,6 +109,7 @@ TxnId OpenVersions::open(const Report& report) {
                 .origin = report.origin};
   if (const auto base = writing.options.base)
     record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
+  if (writing.options.reuse > 0) record.base = choose_lender(state_.ledger, report);
   choose_parent(state_.ledger, report, record);
   do {
     record.txn = make_txn(state_.settings.incarnation, state_.random());
@@ -134,7 +136,7 @@ void OpenVersions::update(Party& party, TxnId txn) {
     ending = failure(Errc::aborted, "two processes claimed rank {}, on {} and {}", writing.rank,
                      quote(holder->host), quote(report.host));
   }
-  if (const auto base = version.record.base_id(); writing.options.base != base) {
+  if (const auto base = version.record.named_base(); writing.options.base != base) {
     ending = failure(Errc::aborted, "it was opened on {}, but rank {} names {}", base_name(base),
                      writing.rank, base_name(writing.options.base));
   }
@@ -267,12 +269,13 @@ void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
   if (party == nullptr || (rank.finished_at && party->told && party->told->allowed >= rank.room)) return;
   // A rank that waits gets no slack, or it would pass those before it in the line.
   const std::uint64_t slack = rank.wanted > rank.room || rank.finished_at ? 0 : version.slack;
-  state_.parties.tell(*party,
-                      {.txn = version.record.txn,
-                       .term = state_.settings.term,
-                       .allowed = rank.room + slack,
-                       .report_within = std::min(version.options.deadline / 16, timing::routine_report),
-                       .nonce = version.rank_nonce});
+  state_.parties.tell(
+      *party, {.txn = version.record.txn,
+               .term = state_.settings.term,
+               .allowed = rank.room + slack,
+               .report_within = std::min(version.options.deadline / 16, timing::routine_report),
+               .nonce = version.rank_nonce,
+               .lender = version.record.inherits() ? TxnId::none : version.record.base.value_or(Base{}).txn});
 }
 
 void OpenVersions::abort(TxnId txn, Errc code, std::string_view reason) {
@@ -297,7 +300,7 @@ void OpenVersions::commit(TxnId txn) {
   settle_parent(state_.ledger, version.options.history, record);
   record.state = State::committed;
   // Its base may have been marked while it was open.
-  record.unfit = record.base && state_.ledger.at(record.base->txn).unfit;
+  record.unfit = record.inherits() && state_.ledger.at(record.base->txn).unfit;
   record.times.decided = state_.wall;
   record.order = state_.ledger.next_order();
   record.commit_term = state_.settings.term;

@@ -185,11 +185,27 @@ static void cluster(void) {
   cairn_close_store(store);
 }
 
+static void unchanged_blocks(void) {
+  cairn_run* run = open_run("c-reuse");
+  const cairn_write_options options = {sizeof options, .reuse = 1};
+  for (uint64_t id = 1; id <= 3; ++id) {
+    cairn_transaction* transaction;
+    cairn_write_stats stats = {sizeof stats};
+    OK(cairn_begin(run, id, NULL, &options, &transaction));
+    OK(cairn_put(transaction, "a", "same", 4, NULL));
+    OK(cairn_stats(transaction, &stats));
+    CHECK(stats.reused_bytes == (id == 2 ? 4 : 0));
+    commit(transaction);
+  }
+  cairn_close_run(run);
+}
+
 int main(void) {
   cairn_run* run = open_run("c-versions");
   two_ranks(run);
   aborts(run);
   agreed_facts();
+  unchanged_blocks();
   marks_and_tiers(run);
   pruning(run);
   cluster();

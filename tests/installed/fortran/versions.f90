@@ -11,10 +11,29 @@ program versions
   call errors()
   call marks_and_tiers()
   call pruning()
+  call unchanged_blocks()
   call agreed_facts()
   call cluster()
 
 contains
+
+  subroutine unchanged_blocks()
+    type(cairn_run) :: other
+    type(cairn_write_stats) :: stats
+    character(200) :: suffix
+    integer :: values(4), i
+
+    call get_command_argument(1, suffix)
+    call cairn_open_run(store, 'fortran-reuse'//suffix, other)
+    do i = 1, 3
+      values = [1, i, 2, i]
+      call cairn_begin_next(other, tx, reuse=1)
+      call cairn_put(tx, 'a', values(::2))
+      call cairn_commit(tx, stats)
+      call check(stats%reused_bytes == merge(8, 0, i == 2), 'unchanged blocks')
+    end do
+    call cairn_close(other)
+  end subroutine
 
   subroutine two_ranks()
     type(cairn_transaction) :: second

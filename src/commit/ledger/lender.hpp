@@ -1,0 +1,21 @@
+#pragma once
+
+#include "commit/ledger/ledger.hpp"
+#include "commit/protocol/messages.hpp"
+
+namespace cairn::commit {
+
+/// The base of a version that a writer opens with WriteOptions::reuse: its job's last, unless that may be
+/// unsound or ends a row of as many as are allowed.
+inline std::optional<Base> choose_lender(const Ledger& ledger, const Report& report) {
+  const auto& readable = ledger.run(report.run).readable;
+  if (readable.empty()) return std::nullopt;
+  const Record& last = ledger.at(readable.rbegin()->second);
+  const std::uint32_t depth = last.base ? last.base->lenders : 0;
+  if (depth >= report.writing->options.reuse || last.job != report.job || last.unfit || last.loss ||
+      last.inherits())
+    return std::nullopt;
+  return Base{last.version, last.txn, depth + 1};
+}
+
+}  // namespace cairn::commit

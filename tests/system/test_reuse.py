@@ -1,0 +1,50 @@
+"""Versions that refer to unchanged blocks, through prunes, repairs and recoveries."""
+
+from pathlib import Path
+from typing import Any
+
+from faults.client import Job
+from faults.cluster import Cluster, wait_for
+from support import KiB, MiB, Start, commit, digests, drain_held, file_sizes, job_of, succeed
+from test_lost_base import replace_three_disks_in_turn
+
+
+def save(job: Job, version: int) -> tuple[dict[str, Any], int]:
+    """Returns the digests, and the bytes that were not sent."""
+    succeed(job.step("begin", version=version, reuse=2))
+    first, second = succeed(job.step("put", version=version, sizes={"static": MiB, "noise": 10 * KiB}))
+    return first | second, sum(stats["reused_bytes"] for stats in succeed(commit(job, version)))
+
+
+def test_a_prune_keeps_what_is_referred_to_and_no_longer(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = start("--nodes", 4, "--archive", archive)
+
+    def archived_mib() -> int:
+        return sum(file_sizes(file for file in archive.rglob("*") if file.is_file()).values()) // MiB
+
+    with job_of(cluster, "r", 2) as job:
+        saved = [save(job, version) for version in range(1, 7)]
+    assert [reused // MiB for _, reused in saved] == [0, 2, 2, 0, 2, 2]
+    cluster.run("persist", "r", 6)
+    assert archived_mib() == 4
+    static = cluster.run("get", "r", 1, "0/static").out
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the sweep", lambda: archived_mib() == 2)
+    assert cluster.run("get", "r", 6, "0/static", "--archive", archive).out == static
+
+    cluster.wipe(*range(4))
+    cluster.up(code=None)
+    cluster.run("recover", "--yes")
+    assert digests(cluster, "r", 6) == saved[-1][0]
+
+
+def test_what_is_referred_to_is_repaired_before_it_has_drained(cluster: Cluster) -> None:
+    with drain_held(cluster), job_of(cluster, "r", 2) as job:
+        save(job, 1)
+        save(job, 2)
+        replace_three_disks_in_turn(cluster)
+        sent, reused = save(job, 3)
+        assert reused == 2 * MiB and digests(cluster, "r", 3) == sent
+    cluster.run("persist", "r", 3)
+    cluster.run("verify", "r", 3)
