@@ -91,12 +91,13 @@ class Cluster:
 
 
 @contextlib.contextmanager
-def local_cluster(options: argparse.Namespace, nodes: int = 0, node_memory: str = "") -> Iterator[Cluster]:
+def local_cluster(options: argparse.Namespace, nodes: int = 0, node_memory: str = "",
+                  tls: str = "on") -> Iterator[Cluster]:
     with tempfile.TemporaryDirectory(prefix="cairn-local-", dir=options.folder) as folder:
         cluster = Cluster(options, Path(folder, "cluster"))
         try:
             cluster.cairn("up", cluster.folder, "--nodes", nodes or options.nodes, "--archive-rate", "4GB/s",
-                          "--capacity", 3 * (VERSIONS + 1) * options.bytes)
+                          "--capacity", 3 * (VERSIONS + 1) * options.bytes, "--tls", tls)
             if node_memory:
                 cluster.set_node_memory(node_memory)
             yield cluster

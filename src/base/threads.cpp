@@ -12,6 +12,15 @@
 #include "base/result.hpp"
 
 namespace cairn {
+namespace {
+
+auto own_cores() {
+  std::array<cpu_set_t, 8> cores{};  // As many as Linux can have.
+  sched_getaffinity(0, sizeof cores, cores.data());
+  return cores;
+}
+
+}  // namespace
 
 std::jthread start_thread(std::function<void(std::stop_token)> work) {
   sigset_t all;
@@ -87,9 +96,19 @@ void Pool::work() {
 }
 
 unsigned usable_cores() {
-  std::array<cpu_set_t, 8> cores{};  // As many as Linux can have.
-  sched_getaffinity(0, sizeof cores, cores.data());
+  const auto cores = own_cores();
   return CPU_COUNT_S(sizeof cores, cores.data());
+}
+
+std::size_t hash_of_usable_cores() {
+  const auto cores = own_cores();
+  return std::hash<std::string_view>()({reinterpret_cast<const char*>(cores.data()), sizeof cores});
+}
+
+Clock::duration cpu_time(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
 }
 
 }  // namespace cairn

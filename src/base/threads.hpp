@@ -2,6 +2,7 @@
 #pragma once
 
 #include <condition_variable>
+#include <ctime>
 #include <functional>
 #include <mutex>
 #include <stop_token>
@@ -16,6 +17,11 @@ namespace cairn {
 
 /// How many cores this thread may run on.
 unsigned usable_cores();
+/// The same for threads that may run on the same cores.
+std::size_t hash_of_usable_cores();
+
+/// What a thread's or process's clock shows. Zero if that has ended.
+Clock::duration cpu_time(clockid_t clock);
 
 /// How many threads a process at its limit keeps free for short needs, such as looking up a name.
 constexpr long passing_threads = 8;

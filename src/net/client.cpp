@@ -118,7 +118,7 @@ class ClientConnection final : public Connection {
       case Kind::nudge:
         return show_life();
       case Kind::reply:
-        if (message.paced) send(Kind::got, 0, {});
+        if (message.paced) confirm();
         return answer(message.call, std::move(message.content));
       case Kind::failure:
         return answer(message.call, serial::decode<Status>(message.content.head));
@@ -128,6 +128,13 @@ class ClientConnection final : public Connection {
       default:
         fail(Errc::invalid, "a server cannot send a message of kind {}", static_cast<int>(message.kind));
     }
+  }
+
+  /// The server does not answer this.
+  void confirm() {
+    const bool before = unacknowledged_;
+    send(Kind::got, 0, {});
+    unacknowledged_ = before;
   }
 
   void on_body_needed(std::size_t bytes, Priority) override {

@@ -109,8 +109,12 @@ void Loop::watch(Resident& resident) {
 }
 
 void Loop::run_after(Millis delay, Work work) {
-  auto timer = std::make_shared<asio::steady_timer>(
-      *context_, delay + std::min<Clock::duration>(8 * lateness_, tuning::longest_back_off));
+  Instant due = after(delay + std::min(std::chrono::floor<Millis>(8 * lateness_), tuning::longest_back_off));
+  if (backs_off_ && delay >= tuning::least_aligned_delay) {
+    due += tuning::tick - std::min(delay, tuning::tick) / 2;
+    due -= due.time_since_epoch() % tuning::tick;
+  }
+  auto timer = std::make_shared<asio::steady_timer>(*context_, due);
   timer->async_wait([this, timer, work = std::move(work)](boost::system::error_code) {
     if (backs_off_)
       lateness_ += (std::min<Clock::duration>(Clock::now() - timer->expiry(), tuning::tick) - lateness_) / 8;

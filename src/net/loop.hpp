@@ -38,7 +38,8 @@ class Loop {
   using Work = std::function<void()>;
 
   /// A loop that `backs_off` puts its timers further apart while they fire late. On a crowded core the
-  /// ticks of hundreds of ranks would otherwise leave no time for their work.
+  /// ticks of hundreds of ranks would otherwise leave no time for their work. It also moves all but the
+  /// shortest to a multiple of the tick, up to half a tick early, so that they share one wake-up.
   explicit Loop(bool backs_off = false);
   ~Loop();
 

@@ -142,7 +142,8 @@ class Network {
   /// The same for large replies. One thread cannot receive and decrypt them as fast as another uses them, so
   /// the first such channel starts a few more, if there are cores for them.
   std::shared_ptr<Channel> connect_for_bulk(const Address& address, ChannelHooks hooks);
-  /// Runs `work` on a network thread after `delay`, unless the network stops first.
+  /// Runs `work` on a network thread after `delay`, unless the network stops first. A client's timers keep to
+  /// its ticks, and so may come up to 50 ms early.
   void schedule(Millis delay, std::function<void()> work);
   /// Closes everything, fails outstanding calls and joins the threads. Not for use in a callback.
   void stop();

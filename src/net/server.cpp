@@ -92,6 +92,7 @@ void ServerConnection::on_message(Message message) {
   Budget::Share share = std::move(head_share_);
   if (message.kind == Kind::got) return confirm_reply();
   if (message.kind == Kind::held) return time_body(std::chrono::microseconds(message.call));
+  owes_sign_of_life_ = true;
   if (message.kind == Kind::pulse) return;
   body_turn_.reset();
   body_began_.reset();
@@ -165,9 +166,11 @@ void ServerConnection::pulse(Millis now) {
     waiting_since_ = now;
     ++server_->waiting;
   }
-  const Millis pause =
-      std::min<Millis>({2 * (now - *waiting_since_ + tuning::tick),
-                        server_->waiting.load() * tuning::pause_per_waiter, tuning::longest_pause});
+  const std::int64_t waiting = server_->waiting;
+  const Millis pause = std::min(
+      std::clamp<Millis>(2 * (now - *waiting_since_ + tuning::tick), waiting * tuning::first_pause_per_waiter,
+                         waiting * tuning::pause_per_waiter),
+      tuning::longest_pause);
   const auto since = std::exchange(waiting_since_, {});
   send(Kind::pulse, 0, {.type = static_cast<std::uint16_t>(pause.count())});
   waiting_since_ = since;

@@ -158,7 +158,6 @@ void ServerConnection::ask_for_memory(std::size_t bytes) {
 }
 
 void ServerConnection::on_bytes_heard(std::size_t bytes) {
-  owes_sign_of_life_ = trusted();
   if (trusted()) handle_->note_heard();
   if (const auto invited = std::exchange(invited_, {}))
     body_trip_ = std::chrono::ceil<std::chrono::microseconds>(Clock::now() - *invited);

@@ -22,6 +22,8 @@ class Stream {
   /// the stream has ended. A read fills `first` before `second`.
   virtual Result<std::size_t> read(ByteSpan first, ByteSpan second) = 0;
   virtual Result<std::size_t> write(std::span<const ByteView> pieces) = 0;
+  /// The next write will be followed by another at once, so it need not send a short last packet.
+  virtual void more_follows() {}
 
   /// The next byte on the wire, if one has come. It is left there.
   virtual Result<std::optional<std::byte>> peek() = 0;

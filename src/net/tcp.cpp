@@ -66,6 +66,9 @@ class TcpStream final : public Stream {
     set_option(number, IPPROTO_TCP, TCP_KEEPIDLE, tuning::keepalive.count());
     set_option(number, IPPROTO_TCP, TCP_KEEPINTVL, tuning::keepalive.count() / probes);
     set_option(number, IPPROTO_TCP, TCP_KEEPCNT, probes);
+    // The kernel widens the buffer to fit the mark. Unlike SO_RCVBUF, that leaves it free to grow further.
+    set_option(number, SOL_SOCKET, SO_RCVLOWAT, tuning::first_receive_bytes);
+    set_option(number, SOL_SOCKET, SO_RCVLOWAT, low_water_mark_);
   }
 
   Result<std::size_t> read(ByteSpan first, ByteSpan second) override {
@@ -87,8 +90,11 @@ class TcpStream final : public Stream {
     for (std::size_t i = 0; i < count; ++i)
       parts[i] = {const_cast<std::byte*>(pieces[i].data()), pieces[i].size()};
     const msghdr message{.msg_iov = parts.data(), .msg_iovlen = count};
-    return outcome(::sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL));
+    const int more = std::exchange(more_follows_, false) ? MSG_MORE : 0;
+    return outcome(::sendmsg(socket_.native_handle(), &message, MSG_NOSIGNAL | more));
   }
+
+  void more_follows() override { more_follows_ = true; }
 
   Result<std::optional<std::byte>> peek() override {
     std::byte next{};
@@ -176,6 +182,7 @@ class TcpStream final : public Stream {
   tcp::socket socket_;
   std::optional<timespec> arrived_;
   int low_water_mark_ = 1;
+  bool more_follows_ = false;
 };
 
 /// Its handlers hold it weakly, so dropping it cancels whatever it is waiting for.
@@ -217,6 +224,8 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     if (const error_code error = assign(socket_, endpoint.protocol(), open_socket(endpoint.protocol())))
       return asio::post(socket_.get_executor(), [tried, error] { tried(error); });
     set_option(socket_.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
+    // Each step of a handshake is answered at once, so no packet need only acknowledge one.
+    set_option(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, 0);
     socket_.async_connect(endpoint, tried);
   }
 

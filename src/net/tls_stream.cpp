@@ -72,6 +72,7 @@ class TlsStream final : public Stream {
     std::byte* end = sealed.data();
     while (!left.empty() && end - sealed.data() + TlsRecords::most_sealed_bytes <= sealed.size())
       end = records_->seal(left, end);
+    if (total_size(left) > 0) plain_->more_follows();
     send({sealed.data(), end});
     return outcome(failure_.ok() ? total_size(pieces) - total_size(left) : 0);
   }

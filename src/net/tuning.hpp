@@ -10,6 +10,8 @@ namespace cairn::net::tuning {
 constexpr Millis tick = 100ms;
 /// How much later a client that is short of CPU sets its timers, at most.
 constexpr Millis longest_back_off = 500ms;
+/// A client's timers of this length or more fire with a tick.
+constexpr Millis least_aligned_delay = 40ms;
 /// Covers looking up the name and opening the socket.
 constexpr Millis connect_timeout = 2s;
 /// How long one end waits for a byte that the other should send or take.
@@ -24,6 +26,8 @@ constexpr std::chrono::seconds keepalive = 15s;
 constexpr std::size_t records_per_key = 1 << 16;
 
 constexpr unsigned bulk_threads = 3;
+/// What a new socket may take in while its process waits for a core: a shard or two.
+constexpr std::size_t first_receive_bytes = 1 * MiB;
 
 /// A connection drops new notices while this many bytes of them are queued.
 constexpr std::size_t queued_notice_bytes = 4 * MiB;
@@ -96,6 +100,8 @@ constexpr Millis memory_patience = 1s;
 constexpr Millis nudge_period = 1s;
 /// Those who wait hear from the server this much more seldom for each of them, up to a limit.
 constexpr Millis pause_per_waiter = 5ms;
+/// The same for one who has only begun to wait. A shard takes about this long on a link of 1.5 Gbit/s.
+constexpr Millis first_pause_per_waiter = 2ms;
 constexpr Millis longest_pause = 10s;
 /// How many paced replies a client may have on their way.
 constexpr std::size_t unconfirmed_replies = 2;

@@ -115,10 +115,11 @@ class Job {
   }
 
   void write_version(VersionId version) {
-    const Tally tally = commit(version);
+    Tally tally = commit(version);
     fmt::print(stderr, "version {} committed after {:.3f} s\n", version,
                static_cast<double>(tally.last_end - tally.first_start) / 1e9);
     if (drain_) drain_->committed();
+    tally.most_memory_bytes = fleet_.run(Role::writer, Step::weigh).most_memory_bytes;
 
     const VersionInfo info = run_.open(version).info();
     if (info.bytes != workload_.bytes() || info.blocks != workload_.blocks()) {

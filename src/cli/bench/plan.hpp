@@ -73,6 +73,7 @@ enum class Step : std::uint8_t {
   check,     ///< Loaders: compare their memory with the version's bytes.
   follow,    ///< Readers: hand in their reads, and go on with cells of the version.
   rest,      ///< Readers: hand in their reads, and stop.
+  weigh,     ///< Writers: tell their peak memory. Within `write`, that would delay the ranks beside them.
 };
 
 /// Nanoseconds on the leading host's system clock.

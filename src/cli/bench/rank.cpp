@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/file.hpp"
+#include "base/threads.hpp"
 #include "cli/bench/worker.hpp"
 #include "cli/bench/workload.hpp"
 
@@ -15,11 +16,7 @@ std::uint64_t memory_bytes(std::string_view name) {
   return std::stoull(status.substr(status.find(name) + name.size())) * KiB;
 }
 
-std::uint64_t cpu_ns(clockid_t clock) {
-  timespec time{};
-  clock_gettime(clock, &time);
-  return time.tv_sec * std::uint64_t{1'000'000'000} + time.tv_nsec;
-}
+std::uint64_t cpu_ns(clockid_t clock) { return std::chrono::nanoseconds(cpu_time(clock)).count(); }
 
 /// Of all threads but this one.
 std::uint64_t background_cpu_ns() {
@@ -96,6 +93,9 @@ class Rank {
         break;
       case Step::write:
         return write(order, tally);
+      case Step::weigh:
+        tally.most_memory_bytes = client_memory_bytes();
+        break;
       case Step::restart:
         return restart(order.version);
       case Step::load:
@@ -159,11 +159,7 @@ class Rank {
 
 void serve_as_rank(const Assignment& assignment) {
   Rank rank(assignment);
-  while (const auto order = receive<Order>(parent_socket)) {
-    Tally tally = rank.obey(*order);
-    if (order->step == Step::write) tally.most_memory_bytes = rank.client_memory_bytes();
-    send(parent_socket, Answer{{}, tally});
-  }
+  while (const auto order = receive<Order>(parent_socket)) send(parent_socket, Answer{{}, rank.obey(*order)});
 }
 
 }  // namespace cairn::cli::bench

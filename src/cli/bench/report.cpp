@@ -105,6 +105,7 @@ Json summarise(const Plan& plan, const Measurements& seen) {
 
   out["restart_s"] = {{"buffer", restart_time(seen.buffer_restart)},
                       {"archive", restart_time(seen.archive_restart)}};
+  out["restart_cpu_s"] = seen.buffer_restart ? Json(seconds(seen.buffer_restart->cpu_ns)) : Json();
   out["archive_read_ratio"] =
       seen.archive_restart ? Json(ratio(seen.restart_traffic.bytes, last.stored_bytes)) : Json();
   out["read_s"] = {{"buffered", percentiles(seen.buffered_reads)},

@@ -13,6 +13,9 @@ namespace cairn::client {
 namespace {
 
 constexpr Millis tick_period = 100ms;
+/// A large job's ranks beat more seldom, so that a home hears one in this time, up to a limit.
+constexpr Millis beat_spacing = 8ms;
+constexpr Millis longest_writer_beat = 1s;
 
 std::string host_name() {
   std::array<char, HOST_NAME_MAX + 1> name{};
@@ -46,8 +49,6 @@ Home::Seat::Seat(Home& home, commit::Report report, std::function<void()> decide
   Party& party = home_.parties_[party_] = {std::move(report), gauge_, std::move(decided), &news_};
   party.standing = {.home = home_.home_.node, .moves = home_.moves_};
   home_.send(party);
-  if (!std::exchange(home_.ticking_, true))
-    home_.session_.network.schedule(tick_period, [&home] { home.tick(); });
 }
 
 Home::Seat::~Seat() {
@@ -143,6 +144,7 @@ void Home::send(Party& party) {
   home_.channel->notify(net::pack(commit::ReportNotice{party.report, session_.links.map()->stamp}));
   party.sent = Clock::now();
   if (!unanswered_ && !party.report.gone) unanswered_ = 0ms;
+  tick_within(tick_period);
 }
 
 void Home::hear(std::uint64_t number, const net::Incoming& message) {
@@ -167,6 +169,7 @@ void Home::hear(std::uint64_t number, const net::Incoming& message) {
     trouble_ = {Errc::unavailable, "the coordinator has not decided"};
   } else {
     trouble_ = failure(Errc::unavailable, "node {} says: {}", home_.node, notice.problem);
+    tick_within(tick_period);
   }
   if (const auto found = parties_.find(notice.party); found != parties_.end()) {
     Party& party = found->second;
@@ -190,6 +193,7 @@ void Home::broken(std::uint64_t number, NodeId node, const Status& why) {
   trouble_ = why;
   // A claim would otherwise go on searching only after its next heartbeat.
   if (is_broken(home_)) home_in_touch_ = false;
+  tick_within(tick_period);
   wake_all();
   session_.links.suspect(node);
   // When as many tries as there are nodes were in vain, the ticks set the pace.
@@ -234,8 +238,21 @@ void Home::wake_all() {
   for (const auto& [id, party] : parties_) party.news->notify_all();
 }
 
-void Home::tick() {
+Millis Home::beat_of(const commit::Writing& writing) const {
+  return std::min<Millis>({beat_spacing * writing.ranks / session_.links.size(), longest_writer_beat,
+                           writing.options.deadline / 16});
+}
+
+void Home::tick_within(Millis time) {
+  const Instant due = after(time);
+  if (next_tick_ <= due) return;
+  next_tick_ = due;
+  session_.network.schedule(time, [this, due] { tick(due); });
+}
+
+void Home::tick(Instant due) {
   const std::lock_guard lock(mutex_);
+  if (due != next_tick_) return;
   const Instant now = Clock::now();
   for (auto* contacts : {&candidates_, &former_homes_})
     std::erase_if(*contacts, [now](const Contact& contact) { return contact.expires < now; });
@@ -244,18 +261,22 @@ void Home::tick() {
   if (since_try_ > patience() && (unanswered_ > patience() || !home_in_touch_)) try_another();
   // One writer's beats show whether the home lives. Further ones that only wait need just keep their leases.
   bool watched = false;
+  Millis rest = lease_;
   for (auto& [id, party] : parties_) {
     if (party.standing.decided()) continue;
     const auto& writing = party.report.writing;
     const bool busy =
         writing ? !std::exchange(watched, true) || !party.standing.home_has_keys : !party.standing.verdict;
-    const Millis beat = std::clamp(busy ? slowest_answer_ : lease_, commit::timing::writer_beat,
-                                   std::max(commit::timing::writer_beat, lease_ / 5));
+    const Millis wanted = busy ? std::max(slowest_answer_, writing ? beat_of(*writing) : 0ms) : lease_;
+    const Millis beat =
+        std::clamp(wanted, commit::timing::writer_beat, std::max(commit::timing::writer_beat, lease_ / 5));
     if (now - party.sent >= beat - tick_period / 2) send(party);
+    rest = std::min(rest, until(party.sent + beat));
   }
-  ticking_ = !parties_.empty();
-  if (ticking_) {
-    session_.network.schedule(tick_period, [this] { tick(); });
+  next_tick_ = Instant::max();
+  if (!parties_.empty()) {
+    const bool calm = !unanswered_ && home_in_touch_;
+    tick_within(calm ? std::max(rest, tick_period) : tick_period);
   } else {
     candidates_.clear();
     // An open connection would keep alive any party that a former home has not seen leave.

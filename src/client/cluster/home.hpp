@@ -89,12 +89,14 @@ class Home {
   /// How long the home may leave a report unanswered before another node is tried.
   Millis patience() const;
   void wake_all();
-  void tick();
+  Millis beat_of(const commit::Writing& writing) const;
+  void tick_within(Millis time);
+  void tick(Instant due);
 
   Session& session_;
   mutable std::mutex mutex_;
   std::map<commit::PartyId, Party> parties_;
-  bool ticking_ = false;
+  Instant next_tick_ = Instant::max();  ///< Any other timer is void.
 
   Contact home_;
   std::deque<Contact> candidates_;

@@ -126,6 +126,8 @@ bool FrameReads::stages(const format::FrameRef& frames) const {
 // those in its window: 64 MiB, and twice as many as it has lately consumed.
 void FrameReads::run() {
   const bool small = is_small();
+  std::optional<HostTurn> turn;
+  if (!small && sink_ == nullptr && setup_.take_turn) turn = setup_.take_turn();
   std::span<const Want> rest = wants_;
   std::deque<Range> ahead;
   std::deque<std::pair<Range, SegmentReader::Pending>> pending;
@@ -156,6 +158,7 @@ void FrameReads::run() {
       ahead.pop_front();
     }
     if (setup_.reader.finds_evicted(pending.front().second)) {
+      turn.reset();  // A distant archive needs all requests at once.
       for (auto& [range, read] : pending) setup_.reader.redirect(read);
       std::ranges::for_each(ahead, hint);
     }
@@ -169,6 +172,8 @@ void FrameReads::run() {
     outstanding -= range.frames.length;
     pending.pop_front();
   }
+  // The next rank then gets pages that the host has in use, which cost far less in a virtual machine.
+  if (turn && turn->had_to_wait()) Buffer::release_spare_memory();
 }
 
 void FrameReads::deliver(const Range& range, const Buffer& stored, bool remember) {

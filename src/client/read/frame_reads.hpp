@@ -3,6 +3,7 @@
 
 #include "base/parallel_for.hpp"
 #include "client/cells/cell_map.hpp"
+#include "client/context/host_turn.hpp"
 #include "client/segments/page_cache.hpp"
 #include "client/segments/segment_reader.hpp"
 #include "format/entry.hpp"
@@ -19,7 +20,8 @@ class FrameReads {
     FrameCache& recent;
     ParallelFor& crew;
     Staging staging = Staging::if_large;
-    std::size_t window_bytes = 0;  ///< About this much is outstanding at most.
+    std::size_t window_bytes = 0;         ///< About this much is outstanding at most.
+    std::function<HostTurn()> take_turn;  ///< If set, a large fill waits for it.
   };
   using Sink = std::function<void(const void*, std::size_t)>;
 

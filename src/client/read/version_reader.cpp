@@ -27,6 +27,7 @@ VersionReader::VersionReader(std::shared_ptr<Context> context, const commit::Rec
     : context_(std::move(context)),
       info_(commit::describe(record)),
       name_(commit::name_of(record)),
+      txn_(record.txn),
       restart_(restart),
       segments_(context_->session, context_->patience()),
       index_(open_index(segments_, record.root, &context_->pages)) {}
@@ -127,9 +128,13 @@ void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& 
 
 FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
   check_process();
+  const auto take_turn = [this] {
+    return HostTurn(context_->session.network, HostTurn::Work::reading, txn_, check_interrupt);
+  };
   return FrameReads({segments_, context_->frames, context_->crew,
                      restart_ ? FrameReads::Staging::always : staging,
-                     std::min(context_->options.memory_bytes / 3, 32 * MiB)});
+                     std::min(context_->options.memory_bytes / 3, 32 * MiB),
+                     restart_ ? std::function(take_turn) : nullptr});
 }
 
 template <class Request>

@@ -50,6 +50,7 @@ class VersionReader {
   const std::shared_ptr<Context> context_;
   const VersionInfo info_;
   const std::string name_;
+  const TxnId txn_;
   const bool restart_;
   SegmentReader segments_;
   const format::IndexReader index_;

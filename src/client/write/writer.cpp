@@ -138,6 +138,7 @@ void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, boo
     return add_cells(key, {std::string(key), layout}, SpreadCells::flat(bytes.data(), bytes.size()));
   if (borrow) borrows_ = true;
   try {
+    await_host_turn(bytes.size());
     if (!reuse_ || !reused({std::string(key), layout}, SpreadCells::flat(bytes.data(), bytes.size())))
       borrow ? intake_.borrow(key, bytes, layout) : intake_.copy(key, bytes, layout);
   } catch (...) {
@@ -170,6 +171,7 @@ void Writer::put_cells(std::string_view key, const Point& count, const Source& c
 
 void Writer::add_cells(std::string_view name, Piece piece, const SpreadCells& cells) {
   try {
+    await_host_turn(cells.bytes());
     if (reuse_ && reused(piece, cells)) return count_put(cells.bytes());
     if (device_) return void(stream(std::move(piece), cells.source(device_)));
     intake_.copy_cells(std::move(piece), cells.map());
@@ -206,6 +208,27 @@ bool Writer::reused(const Piece& start, const SpreadCells& cells) {
 DeviceCopy Writer::set_device(DeviceCopy copy) {
   check_no_stream();
   return std::exchange(device_, std::move(copy));
+}
+
+// Puts that compress by themselves are judged by how soon they return, and take no turn.
+void Writer::await_host_turn(std::uint64_t bytes) {
+  if (spools_ || asked_host_turn_ || stats().bytes + bytes < limits::frame_bytes) return;
+  asked_host_turn_ = true;
+  if (me_.ranks <= HostTurn::at_once(HostTurn::Work::packing)) return;
+  HostTurn turn(context_.session.network, HostTurn::Work::packing, txn_, [this] {
+    check_stop(stop_.get_token());
+    check_interrupt();
+    ++gauge_->progress;
+  });
+  const std::lock_guard lock(mutex_);
+  if (stop_.stop_requested()) return;
+  turn.end_when_idle(context_.session.network, thread_);
+  host_turn_ = std::move(turn);
+}
+
+void Writer::end_host_turn() {
+  const std::lock_guard lock(mutex_);
+  host_turn_.reset();
 }
 
 void Writer::count_put(std::uint64_t bytes) {
@@ -376,6 +399,7 @@ void Writer::run() {
     }
   }
   stop_.request_stop();
+  end_host_turn();
   intake_.discard();
   Status outcome = conclude(std::move(trouble));
   seat_.reset();
@@ -432,6 +456,7 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
 }
 
 void Writer::await_room(std::uint64_t wanted) {
+  end_host_turn();
   const auto granted = [wanted](const Standing& standing) { return standing.verdict->allowed >= wanted; };
   bool must_wait = false;
   const auto spend = [&](commit::Writing& writing, const Standing& standing) {

@@ -3,6 +3,7 @@
 
 #include "client/cells/spread_cells.hpp"
 #include "client/context/context.hpp"
+#include "client/context/host_turn.hpp"
 #include "client/write/base_index.hpp"
 #include "client/write/put_queue.hpp"
 #include "client/write/reuse.hpp"
@@ -75,6 +76,9 @@ class Writer {
   /// Whether the block has been put by reference to the lender's.
   bool reused(const Piece& start, const SpreadCells& cells);
   void count_put(std::uint64_t bytes);
+  /// Before a put of that many bytes.
+  void await_host_turn(std::uint64_t bytes);
+  void end_host_turn();
 
   void run();
   void write(SegmentWriter& segments, std::shared_ptr<void> reading);
@@ -108,6 +112,7 @@ class Writer {
   mutable std::atomic<bool> awaited_ = false;
   DeviceCopy device_;
   bool streaming_ = false;
+  bool asked_host_turn_ = false;
   bool handed_in_ = false;
   std::uint64_t reported_ = 0;  ///< The room that the coordinator has been told of.
 
@@ -117,6 +122,7 @@ class Writer {
   std::optional<Status> abort_;
   std::optional<Status> outcome_;
   WriteStats stats_;
+  std::optional<HostTurn> host_turn_;  ///< Until a segment is sealed.
   std::jthread thread_;
 };
 
