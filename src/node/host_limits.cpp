@@ -1,8 +1,11 @@
 #include "node/host_limits.hpp"
 
+#include <fcntl.h>
 #include <malloc.h>
+#include <unistd.h>
 
 #include "base/address_space.hpp"
+#include "base/file.hpp"
 #include "base/result.hpp"
 #include "base/units.hpp"
 #include "node/network_threads.hpp"
@@ -16,9 +19,17 @@ constexpr std::size_t threads_per_disk = 8;
 /// For the heaps, the catalog, and the gaps between buffers.
 constexpr std::size_t unplanned_bytes = 768 * MiB;
 
+// The kernel doubles the table of descriptors as it fills. Once a process has threads, each doubling waits for
+// every processor to pass through the scheduler, and no connection or file opens for some 30 ms.
+void widen_descriptor_table() {
+  const auto highest = static_cast<int>(std::min(::sysconf(_SC_OPEN_MAX), 65'536L)) - 1;
+  const Descriptor passing(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest));
+}
+
 }  // namespace
 
 void check_host_limits(const ClusterConfig& config, NodeId self) {
+  widen_descriptor_table();
   // Otherwise glibc reserves 64 MiB for each thread.
   if (address_space_left()) mallopt(M_ARENA_MAX, 4);
   // Otherwise each thread's heap keeps the largest message that it ever held.
