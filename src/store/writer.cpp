@@ -10,6 +10,10 @@ constexpr unsigned most_refusals = 32;
 
 std::uint64_t slack_of(const File* file) { return file != nullptr ? file->slack : 0; }
 
+bool ends_disk(const DiskError& error) {
+  return error.trouble() == Trouble::broken || error.trouble() == Trouble::missing;
+}
+
 }  // namespace
 
 void Writer::put(const format::ShardHeader& header, const Buffer& record, Priority priority,
@@ -286,14 +290,16 @@ void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::ve
 void Writer::advance(const std::shared_ptr<Lane>& lane) {
   File& file = *lane->file;
   if (file.retired || state_.stopping || !state_.disk_failure.empty()) lane->written.clear();
-  if (!lane->syncing && !lane->written.empty()) {
-    lane->syncing = true;
-    state_.post(syncs_, Priority::checkpoint,
-                [this, lane, group = std::exchange(lane->written, {}), first = file.entries.empty()] {
-                  sync(lane, group, first);
-                });
+  if (lane->syncs_left == 0 && !lane->written.empty()) {
+    lane->syncing = std::exchange(lane->written, {});
+    const auto start = [&](bool folder) {
+      ++lane->syncs_left;
+      state_.post(syncs_, Priority::checkpoint, [this, lane, folder] { sync(lane, folder); });
+    };
+    start(false);
+    if (file.entries.empty()) start(true);
   }
-  if (!lane->syncing && !lane->writing) {
+  if (lane->syncs_left == 0 && !lane->writing) {
     lanes_.erase(&file);
     file.busy = false;
     // An unlinked file frees its blocks only when it is closed, so that comes first.
@@ -303,14 +309,17 @@ void Writer::advance(const std::shared_ptr<Lane>& lane) {
   pump();
 }
 
-void Writer::sync(const std::shared_ptr<Lane>& lane, const Puts& group, bool first) {
-  auto error = error_of([&] { lane->handle->sync(); });
-  if (error && error->trouble() == Trouble::exhausted) error = DiskError(EIO, error->what());
-  if (!error && first) error = error_of([&] { state_.disk->sync_folder(); });
+void Writer::sync(const std::shared_ptr<Lane>& lane, bool folder) {
+  auto error = error_of([&] { folder ? state_.disk->sync_folder() : lane->handle->sync(); });
+  if (error && !folder && error->trouble() == Trouble::exhausted) error = DiskError(EIO, error->what());
 
+  Puts group;
   const Guard guard(state_);
+  if (error && (!lane->sync_error || ends_disk(*error))) lane->sync_error = error;
+  if (--lane->syncs_left > 0) return;
+  error = std::exchange(lane->sync_error, {});
+  group = std::exchange(lane->syncing, {});
   File& file = *lane->file;
-  lane->syncing = false;
   if (error) {
     // Even on a disk that is merely full, this file's unsynced records are written again elsewhere.
     lane->spoiled = file.suspect = true;
@@ -335,7 +344,7 @@ void Writer::acknowledge(File& file, const Puts& puts) {
 
 /// `used_bytes` is what was used with these puts counted.
 void Writer::handle_failure(const DiskError& error, const Puts& puts, std::uint64_t used_bytes) {
-  if (error.trouble() == Trouble::broken || error.trouble() == Trouble::missing) {
+  if (ends_disk(error)) {
     state_.fail_disk(error.what());
     return;
   }

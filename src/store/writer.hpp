@@ -47,7 +47,9 @@ class Writer {
     std::uint64_t writing_bytes = 0;
     std::uint64_t used_bytes = 0;       ///< Of the store, as that write began.
     std::uint64_t in_flight_bytes = 0;  ///< Of all writes, likewise.
-    bool syncing = false;
+    Puts syncing;                       ///< They wait for the syncs that are under way.
+    unsigned syncs_left = 0;            ///< A new file and its folder are synced side by side.
+    std::optional<DiskError> sync_error;
     bool spoiled = false;  ///< A sync failed, so no later one proves anything.
   };
 
@@ -67,7 +69,7 @@ class Writer {
   void write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::vector<Buffer> records,
              std::uint64_t offset, bool create);
   void advance(const std::shared_ptr<Lane>& lane);
-  void sync(const std::shared_ptr<Lane>& lane, const Puts& group, bool first);
+  void sync(const std::shared_ptr<Lane>& lane, bool folder);
 
   void acknowledge(File& file, const Puts& puts);
   void handle_failure(const DiskError& error, const Puts& puts, std::uint64_t used_bytes);
