@@ -24,6 +24,11 @@ void append_outcomes(auto& from, Relay::Effects& to) {
   append(from.doubted, to.doubted);
 }
 
+bool has_whole_receipt(const Report& report) {
+  const auto& writing = report.writing;
+  return writing && writing->receipt && writing->receipt->travels_whole(writing->ranks);
+}
+
 }  // namespace
 
 void Relay::follow(Term term) {
@@ -283,13 +288,18 @@ void Relay::pass_on(PartyId party, Batch& batch) {
   entry.kept_back = false;
   if (entry.report->writing) entry.wanted = entry.report->writing->wanted;
   Report& report = batch.reports.emplace_back(*entry.report);
-  if (report.writing && !entry.has_keys) report.writing->receipt.reset();
-  if (report.writing && report.writing->receipt) report.writing->receipt->holdings = {};
+  if (report.writing && report.writing->receipt && !has_whole_receipt(report)) {
+    std::optional<Receipt>& receipt = report.writing->receipt;
+    receipt->holdings = {};
+    receipt->keys = {};
+    if (!entry.has_keys) receipt.reset();
+  }
   window_.add(serial::encode(report).size());
 }
 
 void Relay::notify(PartyId party, Entry& entry) {
-  VerdictNotice notice{party, entry.verdict, in_touch() && !uncompared_, lease_, entry.has_keys};
+  VerdictNotice notice{party, entry.verdict, in_touch() && !uncompared_, lease_,
+                       entry.has_keys || has_whole_receipt(*entry.report)};
   if (in_touch() && uncompared_) notice.problem = uncompared_message;
   notice.date = date();
   // Any notice may be dropped, and a writer must not be admitted with a map from before its version opened.

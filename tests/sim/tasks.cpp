@@ -48,18 +48,28 @@ class Work : public std::enable_shared_from_this<Work> {
   bool answers(NodeId other) { return world_.schedule.answers(node_.process, world_.node(other).process); }
   Errc read(SegmentNumber number) { return world_.tiers.read(node_.process, map(), number); }
 
+  Status take_in(const commit::BuildTask& task, commit::PartyId party, const Keys& keys) {
+    demand(keys.txn == task.txn, "P2: an index takes in the keys of another transaction");
+    if (keys.flaw == Flaw::repeated_key) return {Errc::invalid, reason_for(Flaw::repeated_key)};
+    overlap_ |= keys.flaw == Flaw::overlap;
+    index_.authors[keys.rank] = party;
+    std::ranges::copy(keys.segments, std::back_inserter(index_.segments));
+    return {};
+  }
+
   Status gather(const commit::BuildTask& task) {
+    for (const std::string& chunk : task.keys) {
+      const auto [party, keys] = serial::decode<std::pair<commit::PartyId, Keys>>(chunk);
+      if (Status flaw = take_in(task, party, keys); !flaw.ok()) return flaw;
+    }
+    holdings_.add(task.holdings);
     for (const commit::KeySource& source : task.sources) {
       if (!answers(source.home)) return {Errc::unavailable, "a home does not answer"};
       for (const commit::PartyId party : source.writers) {
         const auto& shelf = world_.node(source.home).shelf();
         const auto keys = shelf.find(party);
         if (keys == shelf.end()) return {Errc::unavailable, "a home lacks a writer's keys"};
-        demand(keys->second.txn == task.txn, "P2: an index takes in the keys of another transaction");
-        if (keys->second.flaw == Flaw::repeated_key) return {Errc::invalid, reason_for(Flaw::repeated_key)};
-        overlap_ |= keys->second.flaw == Flaw::overlap;
-        index_.authors[keys->second.rank] = party;
-        std::ranges::copy(keys->second.segments, std::back_inserter(index_.segments));
+        if (Status flaw = take_in(task, party, keys->second); !flaw.ok()) return flaw;
       }
       auto holdings = attempt([&] { return world_.node(source.home).relay().holdings_of(source.writers); });
       if (!holdings.ok()) return holdings.failure();

@@ -55,6 +55,7 @@ void Writer::write() {
     if (!await_room(receipt_.totals.footprint + 4 * KiB)) return;
     keys_ = {writing().txn, writing().rank, keys_.segments, script_.flaw};
     if (script_.flaw != Flaw::none) world_.oracle.flawed(party_->report, script_.flaw);
+    if (world_.random.percent(50)) receipt_.keys = serial::encode(std::pair(party_->report.party, keys_));
     writing().receipt = receipt_;
     party_->changed = true;
     rank_.send(*party_);
@@ -87,6 +88,7 @@ bool Writer::await_room(std::uint64_t wanted) {
 }
 
 void Writer::hand_in() {
+  if (receipt_.travels_whole(writing().ranks)) return;
   if (party_->home_has_keys || (keys_sent_.first == rank_.stay() && world_.now() - keys_sent_.second < 1s))
     return;
   keys_sent_ = {rank_.stay(), world_.now()};

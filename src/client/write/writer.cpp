@@ -480,17 +480,20 @@ void Writer::await_room(std::uint64_t wanted) {
 }
 
 void Writer::hand_in(const SortedKeys& keys, const commit::Receipt& receipt) {
+  commit::Receipt with_keys = receipt;
+  if (keys.chunks.size() == 1) with_keys.keys = keys.chunks.front().run;
+  const bool whole = with_keys.travels_whole(me_.ranks);
   handed_in_ = true;
   if (reuse_) reuse_->note_handed_in(keys);
   seat_->update([&](commit::Writing& writing, const Standing&) {
-    writing.receipt = receipt;
+    writing.receipt = whole ? with_keys : receipt;
     return true;
   });
   const Patience patience{context_.options.timeout, stop_.get_token()};
   const Instant began = Clock::now();
   for (Standing standing = seat_->standing(); !standing.decided();) {
     const std::uint64_t moves = standing.moves;
-    if (!standing.home_has_keys) send_keys(context_.session.links, *seat_, keys, patience.stop);
+    if (!whole && !standing.home_has_keys) send_keys(context_.session.links, *seat_, keys, patience.stop);
     standing = seat_->wait([&](const Standing& now) { return now.decided() || now.moves != moves; }, patience,
                            key_resend, began);
   }

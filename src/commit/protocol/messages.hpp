@@ -34,7 +34,18 @@ struct Holding {
 struct Receipt {
   Totals totals;
   std::uint64_t index_entries = 0;
-  std::vector<Holding> holdings;  ///< They stay at its home, and reach the coordinator with the index.
+  /// Unless it `travels_whole`, these stay at its home, and reach the coordinator with the index.
+  std::vector<Holding> holdings;
+  std::string keys;  ///< All its index entries as one chunk, or nothing.
+
+  /// Whether it has its keys, and is small enough for the coordinator to hold those of all `ranks`.
+  bool travels_whole(std::uint32_t ranks) const {
+    std::size_t bytes = keys.size();
+    for (const Holding& holding : holdings)
+      bytes +=
+          sizeof(Holding) + std::span(holding.holders).size_bytes() + std::span(holding.stripes).size_bytes();
+    return !keys.empty() && bytes <= 4 * KiB && bytes * ranks <= 256 * KiB;
+  }
 };
 
 struct Writing {
@@ -160,6 +171,9 @@ struct BuildTask {
   std::optional<format::FrameRef> base;  ///< The root of the base's index.
   std::uint64_t base_entries = 0;        ///< About.
   std::uint32_t nonces = 0;              ///< The first of a block that no other build has.
+  /// Of the receipts that travel whole. Their writers are in no source.
+  std::vector<std::string> keys;
+  std::vector<Holding> holdings;
 };
 
 /// One task's share of a version's packs, or for a repair, of its segments. A small table is read whole and

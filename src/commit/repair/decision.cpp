@@ -18,7 +18,12 @@ BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
   }
   std::map<NodeId, std::vector<PartyId>> homes;
   for (const auto& [number, rank] : version.ranks.by_arrival()) {
-    homes[*rank.finished_at].push_back(rank.party);
+    if (rank.receipt.keys.empty()) {
+      homes[*rank.finished_at].push_back(rank.party);
+    } else {
+      task.keys.push_back(rank.receipt.keys);
+      std::ranges::copy(rank.receipt.holdings, std::back_inserter(task.holdings));
+    }
     task.entries += rank.receipt.index_entries;
   }
   for (auto& [home, writers] : homes) task.sources.push_back({home, std::move(writers)});

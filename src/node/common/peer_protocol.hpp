@@ -11,6 +11,7 @@ struct MergedKeys {
   std::uint64_t list = 0;  ///< Names the list at its home.
   std::vector<std::string> samples;
   std::vector<commit::Holding> holdings;  ///< Those of the writers' receipts, joined.
+  std::optional<std::string> run;         ///< The whole list, if it is short and no samples were wanted.
 };
 
 /// Has a home merge those writers' entries into one list, and return about every `stride`th key, or none.
@@ -59,6 +60,17 @@ struct BuildRange {
   commit::MapStamp map;
   std::uint32_t pages_nonce = 0;
   std::uint32_t scratch_nonce = 0;
+  NodeId leader = 0;
+  std::string enclosed;           ///< A run of the range's entries that are in none of the lists.
+  std::string enclosed_prefixes;  ///< The erased prefixes among those of all ranges.
+};
+
+/// Tells the leader a range's links while its pages are still being stored. It may be lost.
+struct RangeMerged {
+  static constexpr std::uint16_t type = 139;
+  TxnId txn = TxnId::none;
+  std::uint32_t pages_nonce = 0;
+  BuiltRange built;  ///< Without the pages' holdings and totals.
 };
 
 /// Looks for overlapping boxes in an index that has just been stored, and fails with Invalid if there are

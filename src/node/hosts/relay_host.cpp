@@ -2,10 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
+#include "node/index/page_writer.hpp"
+
 namespace cairn::node {
 namespace {
 
 constexpr Millis relay_tick = 25ms;
+// With so many, nearly every node is a home, and may build a part of the index.
+constexpr std::uint32_t many_ranks_per_node = 4;
+constexpr Millis connect_period = 10s;
 
 }  // namespace
 
@@ -32,6 +37,8 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
       [this](commit::ReportNotice notice, const std::shared_ptr<net::Peer>& peer) {
         feed([&] {
           writers_.try_emplace(peer->id(), peer);
+          if (const auto& writing = notice.report.writing)
+            most_ranks_ = std::max(most_ranks_, writing->ranks);
           relay_.receive(peer->id(), std::move(notice));
         });
       });
@@ -91,6 +98,7 @@ void RelayHost::renew_leases(Instant since) {
 
 void RelayHost::run(const std::stop_token& stop) {
   Instant ticked = Clock::now();
+  Instant connect_at = ticked;
   commit::MapStamp shared;
   std::string problem;
   std::unique_lock lock(mutex_);
@@ -116,6 +124,12 @@ void RelayHost::run(const std::stop_token& stop) {
       registry_.note(relay_.map());
     }
     carry_out(relay_.take(std::move(facts)), problem);
+    // The handshakes are made while the ranks write, and not while they wait for the commit.
+    if (ticks && std::exchange(most_ranks_, 0) >= many_ranks_per_node * node_.links().size() &&
+        ticked >= connect_at) {
+      connect_at = ticked + connect_period;
+      connect_for_index(node_);
+    }
   }
 }
 

@@ -56,6 +56,7 @@ class RelayHost {
 
   mutable std::mutex mutex_;
   std::condition_variable_any fed_;
+  std::uint32_t most_ranks_ = 0;  ///< Of the versions whose ranks have reported since the last tick.
   bool news_ = false;
   commit::Relay relay_;
   NodeId coordinator_ = 0;

@@ -13,6 +13,38 @@ using namespace protocol;
 using client::Lane;
 
 constexpr Millis patience = 2s;
+constexpr std::uint64_t short_list_bytes = 64 * KiB;
+
+struct Top {
+  format::FrameRef root;
+  std::vector<format::Suspects> suspects;
+};
+
+/// Writes the tables that sum up the ranges, which sort after all other entries, and the pages above them
+/// all.
+Top join_ranges(const commit::BuildTask& task, const std::vector<BuiltRange>& parts,
+                client::SegmentReader& reader, PageWriter& pages) {
+  BuiltRange all;
+  for (const BuiltRange& part : parts) {
+    std::ranges::copy(part.links, std::back_inserter(all.links));
+    std::ranges::copy(part.borrowed, std::back_inserter(all.borrowed));
+    std::ranges::copy(part.arrays, std::back_inserter(all.arrays));
+    all.slots.add(part.slots);
+    all.totals += part.totals;
+    all.entries += part.entries;
+  }
+  if (all.entries != task.entries) {
+    fail(Errc::corrupt, "the writers listed {} index entries, but {} were merged", task.entries, all.entries);
+  }
+  format::IndexBuilder tables(pages.sink(), pages.batch_sink());
+  add_borrowed_table(all.borrowed, reader, tables);
+  auto suspects =
+      write_array_table(all.arrays, task.txn, std::bind_front(&format::IndexBuilder::add, &tables));
+  if (all.totals.segments > format::small_table_segments) all.slots.write(tables);
+  std::ranges::move(tables.finish(), std::back_inserter(all.links));
+  return {format::join_index(all.links, pages.sink()), std::move(suspects)};
+}
+
 }  // namespace
 
 Indexer::Indexer(Resources& node, KeySpool& shelf, HoldingsOf holdings_of, net::Router& router)
@@ -20,17 +52,28 @@ Indexer::Indexer(Resources& node, KeySpool& shelf, HoldingsOf holdings_of, net::
   serve_on<MergeKeys>(ranges_, router, [this, &shelf](const MergeKeys& request) {
     MergedKeys merged = shelf.merge(request, node_.stop());
     merged.holdings = holdings_of_(request.writers);
+    if (request.stride > 0) return merged;
+    if (KeyPage page = shelf.fetch({.list = merged.list, .bytes = short_list_bytes}); !page.next)
+      merged.run = std::move(page.run);
     return merged;
   });
   serve_on<FetchKeys>(key_pages_, router,
                       [&shelf](const FetchKeys& request) { return shelf.fetch(request); });
   const auto build_range = [this](const BuildRange& range) {
     node_.session.await_map(range.map, {patience, node_.stop()});
-    PageWriter pages(node_.links(), memory_, range.txn, range.pages_nonce, node_.stop());
+    PageWriter pages(node_, memory_, range.txn, range.pages_nonce, node_.stop());
     BuiltRange built = merge_range(node_, memory_, range, pages, node_.stop());
+    node_.links()
+        .channel(range.leader, Lane::small)
+        ->notify(net::pack(RangeMerged{range.txn, range.pages_nonce, built}));
     pages.finish(built);
     return built;
   };
+  router.on_notice<RangeMerged>([this](RangeMerged news, const auto&) {
+    const std::lock_guard lock(mutex_);
+    const auto awaited = orders_.extract({news.txn, news.pages_nonce});
+    if (const auto order = awaited ? awaited.mapped().lock() : nullptr) order->tell(std::move(news.built));
+  });
   router.on_call<BuildRange>([this, build_range](BuildRange range, net::Call<BuildRange> call) {
     Pool& pool = range.base ? ranges_on_base_ : ranges_;
     pool.run([build_range, range = std::move(range),
@@ -67,54 +110,74 @@ void Indexer::check_boxes(TxnId txn, const format::FrameRef& root, std::vector<f
   for (auto& reply : replies) reply.get().value();
 }
 
+std::shared_ptr<Indexer::Order> Indexer::order(NodeId builder, const BuildRange& range) {
+  auto order = std::make_shared<Order>();
+  {
+    const std::lock_guard lock(mutex_);
+    orders_[{range.txn, range.pages_nonce}] = order;
+  }
+  node_.links().call(builder, Lane::small, range, {}, [order](Order::Reply reply) {
+    order->tell(reply);
+    order->stored.set_value(std::move(reply));
+  });
+  return order;
+}
+
 commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop_token& stop) {
   client::Links& links = node_.links();
   client::SegmentReader reader(node_.session, {base_patience, stop});
   commit::HoldingSet holdings;
   const std::vector<BuildRange> ranges = plan_ranges(node_, task, reader, holdings);
-  PageWriter pages(node_.links(), memory_, task.txn, task.nonces, stop);
-  BuiltRange all;
+  std::optional<PageWriter> pages(std::in_place, node_, memory_, task.txn, task.nonces, stop);
+  std::vector<BuiltRange> parts;
+  std::vector<std::shared_ptr<Order>> orders;
   if (ranges.size() == 1) {
-    all = merge_range(node_, memory_, ranges.front(), pages, stop);
+    parts.push_back(merge_range(node_, memory_, ranges.front(), *pages, stop));
   } else {
-    std::vector<std::future<Result<BuiltRange>>> replies;
+    {
+      const std::lock_guard lock(mutex_);
+      std::erase_if(orders_, [](const auto& earlier) { return earlier.second.expired(); });
+    }
     NodeId builder = node_.self;
     for (const BuildRange& range : ranges) {
       builder = links.next_usable(builder);
-      replies.push_back(links.start(builder, Lane::small, range));
+      orders.push_back(order(builder, range));
     }
-    for (std::size_t number = 0; number < ranges.size(); ++number) {
-      Result<BuiltRange> reply = replies[number].get();
+  }
+  parts.resize(ranges.size());
+  // Returns whether a range was built anew.
+  const auto await_all = [&](std::promise<Order::Reply> Order::* stage) {
+    bool anew = false;
+    for (std::size_t number = 0; number < orders.size(); ++number) {
+      if (!orders[number]) continue;
+      Order::Reply reply = (*orders[number].*stage).get_future().get();
       if (reply.code() == Errc::unavailable) {
         // Its builder may be cut off from a home, but this node has just reached them all.
         check_stop(stop);
+        orders[number].reset();
         reply = links.start(node_.self, Lane::small, with_spare_nonces(ranges[number])).get();
+        anew = true;
       }
-      BuiltRange built = std::move(reply.value());
-      std::ranges::move(built.links, std::back_inserter(all.links));
-      std::ranges::move(built.holdings, std::back_inserter(all.holdings));
-      std::ranges::move(built.borrowed, std::back_inserter(all.borrowed));
-      std::ranges::move(built.arrays, std::back_inserter(all.arrays));
-      all.slots.add(built.slots);
-      all.totals += built.totals;
-      all.entries += built.entries;
+      parts[number] = std::move(reply.value());
     }
+    return anew;
+  };
+  await_all(&Order::merged);
+  Top top = join_ranges(task, parts, reader, *pages);
+  BuiltRange own;
+  if (await_all(&Order::stored)) {
+    pages->finish_scratch(own);
+    pages.emplace(node_, memory_, task.txn, task.nonces + spare_nonces, stop);
+    top = join_ranges(task, parts, reader, *pages);
   }
-  if (all.entries != task.entries) {
-    fail(Errc::corrupt, "the writers listed {} index entries, but {} were merged", task.entries, all.entries);
+  pages->finish(own);
+  check_boxes(task.txn, top.root, std::move(top.suspects));
+  holdings.add(own.holdings);
+  for (const BuiltRange& part : parts) {
+    holdings.add(part.holdings);
+    own.totals += part.totals;
   }
-  // The tables that sum up the ranges sort after all other entries.
-  format::IndexBuilder tables(pages.sink(), pages.batch_sink());
-  add_borrowed_table(all.borrowed, reader, tables);
-  auto suspects =
-      write_array_table(all.arrays, task.txn, std::bind_front(&format::IndexBuilder::add, &tables));
-  if (all.totals.segments > format::small_table_segments) all.slots.write(tables);
-  std::ranges::move(tables.finish(), std::back_inserter(all.links));
-  const format::FrameRef root = format::join_index(all.links, pages.sink());
-  pages.finish(all);
-  check_boxes(task.txn, root, std::move(suspects));
-  holdings.add(all.holdings);
-  return {.holdings = holdings.joined(), .root = root, .totals = all.totals};
+  return {.holdings = holdings.joined(), .root = top.root, .totals = own.totals};
 }
 
 }  // namespace cairn::node

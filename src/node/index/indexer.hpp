@@ -19,12 +19,28 @@ class Indexer {
   void stop();
 
  private:
+  /// A range that some node builds. Its links come ahead, so that the root is stored beside its pages.
+  struct Order {
+    using Reply = Result<protocol::BuiltRange>;
+
+    std::once_flag told;
+    std::promise<Reply> merged;  ///< Or stored, if that is heard first.
+    std::promise<Reply> stored;
+
+    void tell(const Reply& reply) {
+      std::call_once(told, [&] { merged.set_value(reply); });
+    }
+  };
+
+  std::shared_ptr<Order> order(NodeId builder, const protocol::BuildRange& range);
   /// Has the nodes check the boxes that no range could check alone.
   void check_boxes(TxnId txn, const format::FrameRef& root, std::vector<format::Suspects> suspects);
 
   Resources& node_;
   const HoldingsOf holdings_of_;
   client::MemoryPool memory_{node_.memory.index_pages};
+  std::mutex mutex_;
+  std::map<std::pair<TxnId, std::uint32_t>, std::weak_ptr<Order>> orders_;  ///< By their pages' nonces.
   // A range waits for pages of keys, which wait for nothing.
   Pool key_pages_{4};
   Pool ranges_{16};

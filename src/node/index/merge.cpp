@@ -15,8 +15,11 @@ std::vector<std::string> erased_prefixes(Resources& node, const protocol::BuildR
   std::vector<std::string> prefixes;
   if (!range.base) return prefixes;
   const std::string kind = format::prefix_erasure_key({});
-  for (const auto erasures = written_in(node, {range.txn, range.lists, kind, format::prefix_end(kind)});
-       erasures->next();) {
+  const protocol::BuildRange all{.lists = range.lists,
+                                 .from = kind,
+                                 .to = format::prefix_end(kind),
+                                 .enclosed = range.enclosed_prefixes};
+  for (const auto erasures = written_in(node, all); erasures->next();) {
     const std::string_view prefix = erasures->key().substr(kind.size());
     if (prefixes.empty() || prefixes.back() != prefix) prefixes.emplace_back(prefix);
   }
@@ -37,7 +40,7 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
                           range.base ? base.scan(range.from, std::string(base_end)) : nullptr,
                           erased_prefixes(node, range));
   protocol::BuiltRange built;
-  PageWriter scratch(node.links(), memory, range.txn, range.scratch_nonce, stop);
+  PageWriter scratch(node, memory, range.txn, range.scratch_nonce, stop);
   Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());
   format::IndexBuilder builder(pages.sink(), pages.batch_sink());
   format::TreeBuilder trees(range.txn, std::bind_front(&format::IndexBuilder::add, &builder));

@@ -7,9 +7,28 @@ constexpr Millis page_patience = 2s;
 
 }  // namespace
 
-PageWriter::PageWriter(client::Links& links, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce,
+void connect_for_index(Resources& node) {
+  client::Links& links = node.links();
+  const auto map = links.map();
+  if (map->groups.empty()) return;
+  const auto open = [&](NodeId other, client::Lane lane) {
+    if (map->up(other)) (void)attempt([&] { links.channel(other, lane)->open(); });
+  };
+  for (NodeId home = 0; home < map->nodes.size(); ++home) open(home, client::Lane::small);
+  for (const commit::Slot& slot : map->groups[node.self % map->groups.size()]) {
+    if (!slot.empty()) open(slot.front(), client::Lane::bulk_write);
+  }
+}
+
+// A node's pages always start in the same group, whose connections it has.
+PageWriter::PageWriter(Resources& node, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce,
                        const std::stop_token& stop)
-    : segments_(links, memory, {txn, format::index_rank, nonce, {page_patience, stop}}) {}
+    : segments_(node.links(), memory,
+                {.txn = txn,
+                 .rank = format::index_rank,
+                 .nonce = nonce,
+                 .patience = {page_patience, stop},
+                 .spread = node.self}) {}
 
 format::PageSink PageWriter::sink() {
   return [this](ByteView page) { return store({std::string(text_of(page))}).front(); };

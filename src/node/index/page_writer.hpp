@@ -4,13 +4,17 @@
 #include "client/segments/segment_writer.hpp"
 #include "format/frame.hpp"
 #include "node/common/peer_protocol.hpp"
+#include "node/common/resources.hpp"
 
 namespace cairn::node {
+
+/// Opens the connections that this node's part in building an index will need, without waiting for them.
+void connect_for_index(Resources& node);
 
 /// A link names its page's segment with its length, so each batch of pages is sealed as a segment at once.
 class PageWriter {
  public:
-  PageWriter(client::Links& links, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce,
+  PageWriter(Resources& node, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce,
              const std::stop_token& stop);
 
   format::PageSink sink();

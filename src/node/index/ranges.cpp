@@ -1,7 +1,10 @@
 #include "node/index/ranges.hpp"
 
+#include <cmath>
+
+#include "client/segments/key_chunks.hpp"
 #include "client/segments/open_index.hpp"
-#include "commit/protocol/nonces.hpp"
+#include "commit/protocol/validate.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::node {
@@ -11,9 +14,10 @@ using namespace protocol;
 using client::Lane;
 
 constexpr std::uint64_t entries_per_range = 8192;
+// Each home answers a call of every range, which costs it as much as this many entries cost a range.
+constexpr std::uint64_t entries_per_call = 64;
 constexpr std::uint64_t samples_per_range = 64;
 constexpr std::size_t least_page_bytes = 16 * KiB;
-constexpr std::uint32_t spare_nonces = commit::nonces_per_block / 2;
 constexpr std::uint64_t most_ranges = spare_nonces / 2 - 1;  // Each has two nonces, and the leader one.
 
 // One home's entries in a range. The next page is on its way while this one is read.
@@ -49,10 +53,27 @@ class HomeCursor : public format::Cursor {
   std::unique_ptr<format::Cursor> run_;
 };
 
+void enclose(format::Cursor& entries, std::vector<BuildRange>& ranges) {
+  const std::string prefix_kind = format::prefix_erasure_key({});
+  format::RunBuilder prefixes;
+  bool more = entries.next();
+  for (BuildRange& range : ranges) {
+    format::RunBuilder run;
+    for (; more && (range.to.empty() || entries.key() < range.to); more = entries.next()) {
+      run.add(entries.key(), entries.value());
+      if (entries.key().starts_with(prefix_kind)) prefixes.add(entries.key(), entries.value());
+    }
+    range.enclosed = run.finish();
+  }
+  const std::string erased = prefixes.finish();
+  for (BuildRange& range : ranges) range.enclosed_prefixes = erased;
+}
+
 }  // namespace
 
 std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes) {
-  return std::clamp<std::uint64_t>(entries / entries_per_range, 1,
+  const auto quickest = static_cast<std::uint64_t>(std::sqrt(entries / entries_per_call));
+  return std::clamp<std::uint64_t>(std::min(entries / entries_per_range, quickest), 1,
                                    std::min(ranges_per_node * nodes, most_ranges));
 }
 
@@ -66,11 +87,26 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
   for (const commit::KeySource& source : task.sources) {
     replies.push_back(node.links().start(source.home, Lane::small, MergeKeys{source.writers, stride}));
   }
-  BuildRange whole{.txn = task.txn, .map = node.links().map()->stamp};
+  BuildRange whole{.txn = task.txn, .map = node.links().map()->stamp, .leader = node.self};
   std::vector<std::string> samples;
+  commit::check_receipt({.holdings = task.holdings});
+  holdings.add(task.holdings);
+  std::vector<std::unique_ptr<format::Cursor>> at_hand;
+  std::uint64_t counted = 0;
+  for (const std::string& chunk : task.keys) {
+    at_hand.push_back(client::read_chunk(chunk));
+    if (stride == 0) continue;
+    for (const auto keys = client::read_chunk(chunk); keys->next();) {
+      if (mix(++counted) % stride == 0) samples.emplace_back(keys->key());
+    }
+  }
   for (std::size_t source = 0; source < replies.size(); ++source) {
     MergedKeys merged = std::move(replies[source].get().value());
-    whole.lists.emplace_back(task.sources[source].home, merged.list);
+    if (merged.run) {
+      at_hand.push_back(format::read_run(std::move(*merged.run)));
+    } else {
+      whole.lists.emplace_back(task.sources[source].home, merged.list);
+    }
     holdings.add(merged.holdings);
     std::ranges::move(merged.samples, std::back_inserter(samples));
   }
@@ -89,6 +125,7 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
     ranges.back().to = bound;
     ranges.emplace_back(whole).from = bound;
   }
+  enclose(*format::merge(std::move(at_hand)), ranges);
   // The block's first is the leader's own.
   std::uint32_t nonce = task.nonces;
   for (BuildRange& range : ranges) {
@@ -110,7 +147,7 @@ std::unique_ptr<format::Cursor> written_in(Resources& node, const BuildRange& ra
       node.memory.merging_keys / (ranges_per_node * 2 * std::max<std::size_t>(range.lists.size(), 1)),
       least_page_bytes);
   std::vector<std::unique_ptr<format::Cursor>> homes;
-  homes.reserve(range.lists.size());
+  if (!range.enclosed.empty()) homes.push_back(format::read_run(range.enclosed));
   for (const auto& [home, list] : range.lists) {
     homes.push_back(
         std::make_unique<HomeCursor>(node.links(), home, FetchKeys{list, range.from, range.to, page_bytes}));

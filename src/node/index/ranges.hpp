@@ -3,12 +3,15 @@
 
 #include "client/segments/segment_reader.hpp"
 #include "commit/protocol/holding_set.hpp"
+#include "commit/protocol/nonces.hpp"
 #include "node/common/peer_protocol.hpp"
 #include "node/common/resources.hpp"
 
 namespace cairn::node {
 
 constexpr std::uint64_t ranges_per_node = 4;
+/// The upper half of a build's block of nonces is for second tries.
+constexpr std::uint32_t spare_nonces = commit::nonces_per_block / 2;
 
 /// How many ranges of keys to build at once.
 std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes);
@@ -17,7 +20,7 @@ std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes);
 std::vector<protocol::BuildRange> plan_ranges(Resources& node, const commit::BuildTask& task,
                                               client::SegmentReader& reader, commit::HoldingSet& holdings);
 
-/// The writers' entries in a range, from their homes.
+/// The writers' entries in a range: those that it encloses, and those at their homes.
 std::unique_ptr<format::Cursor> written_in(Resources& node, const protocol::BuildRange& range);
 
 /// For a second try at the range, whose first builder may still be writing.
