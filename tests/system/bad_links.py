@@ -1,4 +1,4 @@
-"""Saves many keys while some of one node's incoming packets are dropped. It needs namespaces of its own."""
+"""Saves many keys while some of the nodes' incoming packets are dropped. It needs namespaces of its own."""
 
 import contextlib
 import sys
@@ -7,23 +7,30 @@ from pathlib import Path
 from faults.hosts import HostedCluster, address_of, configure
 from support import MiB, content
 
-RANKS = 24
-
 with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as cluster:
     cluster.create(256 * MiB, 600, in_racks=False)
     sick, other = [node for node in cluster.members if node != cluster.coordinator()][-2:]
     port = cluster.status()["nodes"][sick]["address"].split(":")[1]
-    match, count = {"cut": (f"ip saddr {address_of(other)}", 2500),
-                    "mtu": (f"tcp dport {port} meta length > 1400", 200)}[sys.argv[2]]
-    configure([*cluster.on_host(sick), "/usr/sbin/nft", "-f", "-"],
-              "table ip lossy {\nchain input { type filter hook input priority 0; "
-              f"iifname eth0 {match} drop; }}\n}}\n")
+    builder = (cluster.coordinator() + 1) % len(cluster.members)
+    bystanders = [node for node in cluster.members if node not in (builder, cluster.coordinator())]
+    hosts, match, ranks, count = {
+        "cut": ([sick], f"ip saddr {address_of(other)}", 24, 2500),
+        "mtu": ([sick], f"tcp dport {port} meta length > 1400", 24, 200),
+        # The first range's builder gets its keys, and tells of pages that it then cannot store.
+        "pages": (bystanders[:2], f"ip saddr {address_of(builder)} tcp dport {port} meta length > 1400",
+                  8, 2500),
+    }[sys.argv[2]]
+    for host in hosts:
+        configure([*cluster.on_host(host), "/usr/sbin/nft", "-f", "-"],
+                  "table ip lossy {\nchain input { type filter hook input priority 0; "
+                  f"iifname eth0 {match} drop; }}\n}}\n")
     source = cluster.dir / "block"
     source.write_bytes(b"state")
-    keys = [[content("r", rank, 16, str(key)).hex() for key in range(count)] for rank in range(RANKS)]
+    keys = [[content("r", rank, 16, str(key)).hex() for key in range(count)] for rank in range(ranks)]
     writers = [cluster.spawn("put", "r", 1, *(f"{key}={source}" for key in keys[rank]), "--rank", rank,
-                             "--ranks", RANKS, "--job", "job", "--deadline", "90s") for rank in range(RANKS)]
+                             "--ranks", ranks, "--job", "job", "--deadline", "90s") for rank in range(ranks)]
     for writer in writers:
         writer.finish()
     assert cluster.run("get", "r", 1, keys[-1][-1]).out == b"state" and not cluster.crashes()
+    cluster.run("verify", "r", 1)
 print("it is saved")

@@ -7,7 +7,7 @@ from support import MiB, Start, block, content, in_own_network
 from test_passing_faults import NODES, begin_fault, start_on_bad_disks
 
 
-@pytest.mark.parametrize("fault", ["cut", "mtu"])
+@pytest.mark.parametrize("fault", ["cut", "mtu", "pages"])
 def test_a_version_is_saved_beside_a_bad_link(tmp_path: Path, fault: str) -> None:
     assert "saved" in in_own_network("bad_links.py", tmp_path / "cluster", fault, as_init=True)
 

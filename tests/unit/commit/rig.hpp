@@ -160,6 +160,7 @@ class Rig {
   std::optional<TaskResult> work(const Task& task) {
     if (const auto* build = std::get_if<BuildTask>(&task)) {
       TaskResult built{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
+      std::ranges::copy(build->holdings, std::back_inserter(built.holdings));
       for (const KeySource& source : build->sources) {
         auto holdings = attempt([&] { return relays[source.home].holdings_of(source.writers); });
         if (!holdings.ok()) return TaskResult{holdings.failure()};

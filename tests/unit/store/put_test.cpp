@@ -64,6 +64,20 @@ TEST_F(Put, ALonePutCostsOneWriteAndOneSync) {
   EXPECT_EQ(usage_of(store, 1).staged_bytes, 100);
 }
 
+TEST_F(Put, ANewFileAndItsFolderAreSyncedSideBySideAndBothAwaited) {
+  std::uint32_t txn = 0;
+  for (const auto& [held, other] : {std::pair{Op::sync, Op::sync_folder}, {Op::sync_folder, Op::sync}}) {
+    const std::size_t before = disk->count(other);
+    Authorizer gate(*disk, held);
+    auto done = start_put(store, shard(++txn, 0), 10);
+    ASSERT_TRUE(gate.await(1));
+    ASSERT_TRUE(eventually([&] { return disk->count(other) > before; }));
+    EXPECT_EQ(done.wait_for(20ms), std::future_status::timeout);
+    gate.open();
+    EXPECT_EQ(done.get(), Errc::ok);
+  }
+}
+
 TEST_F(Put, WritesGoOnDuringASyncUnseenAndShareTheNext) {
   Authorizer gate(*disk, Op::sync);
   std::vector<std::future<Errc>> puts;
