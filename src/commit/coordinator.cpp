@@ -49,15 +49,15 @@ void Coordinator::receive(Batch batch) {
   attendance_.hear(batch);
   note_open_shards(state_, versions_, batch, last_up);
   for (auto& [id, result] : batch.results) state_.tasks.finish(node, id, std::move(result));
-  for (Report& report : batch.reports) {
+  state_.parties.walk(batch.reports, std::mem_fn(&Report::party), [&](Report& report) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);
-    if (party == nullptr) continue;
+    if (party == nullptr) return;
     if (admitting_) {
       admission_.consider(*party);
     } else if (!std::exchange(party->unread, true)) {
       unread_.push_back(party->report.party);
     }
-  }
+  });
 }
 
 void Coordinator::disconnected(NodeId node, const SessionMark& mark) {
@@ -151,12 +151,13 @@ void Coordinator::step() {
     admitting_ = true;
     // A run's owner is counted first, so that a rival does not find the run deserted.
     std::vector<PartyId> rivals;
-    for (const PartyId id : std::exchange(unread_, {})) {
+    const std::vector<PartyId> unread = std::exchange(unread_, {});
+    state_.parties.walk(unread, std::identity(), [&](PartyId id) {
       Party* party = state_.parties.find(id);
-      if (party == nullptr || !std::exchange(party->unread, false)) continue;
+      if (party == nullptr || !std::exchange(party->unread, false)) return;
       const bool owns = state_.ledger.run(party->report.run).record.owner == party->report.job;
       owns ? admission_.consider(*party) : rivals.push_back(id);
-    }
+    });
     for (const PartyId id : rivals) {
       if (Party* party = state_.parties.find(id)) admission_.consider(*party);
     }

@@ -15,6 +15,8 @@ constexpr Millis served_lately = 30s;
 
 constexpr std::size_t unsettled_per_beat = 512;
 constexpr std::size_t most_open = 32'768;
+// The coordinator needs about a tick for so many ranks, and several times as long if each comes alone.
+constexpr std::uint32_t crowd_ranks = 16'384;
 
 void append(auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); }
 
@@ -43,7 +45,7 @@ void Relay::restart_session() {
   mark_.number = 0;
   rulings_ = 0;
   for (const auto& [party, entry] : entries_) changed_.insert(party);
-  early_receipts_.clear();
+  unhurried_.clear();
   tasks_.clear();
   results_.clear();
   window_ = {};
@@ -180,6 +182,7 @@ void Relay::finished(TaskId task, TaskResult result) {
 void Relay::pass(Millis elapsed) {
   now_ += std::min(elapsed, timing::longest_tick);
   if (unserved_for_) *unserved_for_ += elapsed;
+  owes_batch_ |= std::exchange(crowd_waits_, false);
   // The rulings that have waited through such a pause are as old as it.
   if (elapsed >= served_lately && term_ != 0) restart_session();
   // The coordinator adds its own grace, and the two together make the lease.
@@ -226,9 +229,20 @@ bool Relay::receipt_can_wait(PartyId party) const {
   });
 }
 
+bool Relay::joins_crowd(PartyId party) const {
+  const Entry& entry = entries_.at(party);
+  return entry.report && !entry.verdict && !entry.report->admitted && entry.report->writing &&
+         entry.report->writing->ranks >= crowd_ranks;
+}
+
 Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
+  if (!facts && !changed_.empty() &&
+      std::ranges::all_of(changed_, std::bind_front(&Relay::joins_crowd, this))) {
+    std::ranges::copy(std::exchange(changed_, {}), std::back_inserter(unhurried_));
+    crowd_waits_ = true;
+  }
   if (!facts && std::ranges::all_of(changed_, std::bind_front(&Relay::receipt_can_wait, this)))
-    std::ranges::copy(std::exchange(changed_, {}), std::back_inserter(early_receipts_));
+    std::ranges::copy(std::exchange(changed_, {}), std::back_inserter(unhurried_));
   const bool news = window_.open() && !(changed_.empty() && results_.empty());
   if (term_ != 0 && (facts || (mark_.number > 0 && (news || owes_batch_))))
     effects_.batch = next_batch(std::move(facts));
@@ -250,7 +264,7 @@ Batch Relay::next_batch(std::optional<NodeFacts> facts) {
   for (; window_.open() && !results_.empty(); results_.pop_front())
     window_.add(serial::encode(batch.results.emplace_back(std::move(results_.front()))).size());
   // These go first, so that the coordinator sees which rank was the last.
-  for (const PartyId party : std::exchange(early_receipts_, {})) {
+  for (const PartyId party : std::exchange(unhurried_, {})) {
     if (!entries_.contains(party) || changed_.contains(party)) continue;
     window_.open() ? pass_on(party, batch) : void(changed_.insert(party));
   }

@@ -79,6 +79,8 @@ class Relay {
   void restart_session();
   /// Whether the party's news is only a receipt, while another of the version's ranks here has yet to finish.
   bool receipt_can_wait(PartyId party) const;
+  /// Whether it asks to be admitted to a version so large that its ranks go together, once in a tick.
+  bool joins_crowd(PartyId party) const;
   Batch next_batch(std::optional<NodeFacts> facts);
   /// Cuts a long list of unsettled transactions down to those whose turn it is.
   void take_turn(NodeFacts& facts);
@@ -108,7 +110,7 @@ class Relay {
 
   std::map<PartyId, Entry> entries_;
   std::set<PartyId> changed_;
-  std::vector<PartyId> early_receipts_;  ///< They go with the next batch, but are no reason for one.
+  std::vector<PartyId> unhurried_;  ///< They go with the next batch, but are no reason for one.
   std::map<TxnId, OpenCopy> copies_;
   std::set<TaskId> tasks_;
   std::deque<std::pair<TaskId, TaskResult>> results_;
@@ -116,6 +118,7 @@ class Relay {
   PartyId resume_at_ = 0;  ///< In `changed_`, so that all get their turn while the window is the limit.
   std::size_t unsettled_turn_ = 0;
   bool uncompared_ = false;
+  bool crowd_waits_ = false;
   std::optional<Millis> unserved_for_;  ///< Its own pauses included.
   bool owes_batch_ = false;             ///< The coordinator waits for one.
   /// The session's `committed`, `fates` and `doubted`, until its list of versions is whole. A recovery takes

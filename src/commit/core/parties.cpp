@@ -12,6 +12,10 @@ bool same_party(const Report& a, const Report& b) {
          (!a.writing || seat(*a.writing) == seat(*b.writing));
 }
 
+void tally(const Party& party, int change) {
+  if (party.admitted) party.job->second[static_cast<std::size_t>(party.standing)] += change;
+}
+
 }  // namespace
 
 bool Parties::turn_away(NodeId home, const Report& report, Millis now) {
@@ -86,7 +90,9 @@ std::vector<PartyId> Parties::take_lapsed(Millis now) {
 
 void Parties::admit(Party& party, TxnId txn) {
   party.txn = txn;
-  if (!std::exchange(party.admitted, true)) tally(party, 1);
+  if (std::exchange(party.admitted, true)) return;
+  party.job = jobs_.try_emplace({party.report.run, party.report.job}).first;
+  tally(party, 1);
 }
 
 std::size_t Parties::count(const std::string& run, const std::string& job, Standing standing) const {
@@ -96,7 +102,15 @@ std::size_t Parties::count(const std::string& run, const std::string& job, Stand
 
 void Parties::tell(Party& party, const Verdict& verdict) {
   if (party.told != verdict && party.standing != Standing::orphaned) {
-    roster_.ruling(party.home).verdicts.emplace_back(party.report.party, verdict);
+    auto& verdicts = roster_.ruling(party.home).verdicts;
+    // A change of its room replaces one that has not yet left.
+    if (!verdict.final() && party.told && party.told_at < verdicts.size() &&
+        verdicts[party.told_at].first == party.report.party) {
+      verdicts[party.told_at].second = verdict;
+    } else {
+      party.told_at = verdicts.size();
+      verdicts.emplace_back(party.report.party, verdict);
+    }
     if (!verdict.final()) party.told = verdict;
   }
   refused_ |= verdict.refusal();
@@ -107,13 +121,6 @@ void Parties::dismiss(Party& party) {
   if (party.report.gone)
     roster_.ruling(party.home).dismissed.emplace_back(party.report.party, party.report.serial);
   forget(party);
-}
-
-void Parties::tally(const Party& party, int change) {
-  if (!party.admitted) return;
-  const auto job = jobs_.try_emplace({party.report.run, party.report.job}).first;
-  job->second[static_cast<std::size_t>(party.standing)] += change;
-  if (job->second == Counts{}) jobs_.erase(job);
 }
 
 void Parties::set_standing(Party& party, Standing standing, Millis now) {
@@ -134,6 +141,7 @@ void Parties::forget(Party& party, std::optional<Status> refusal) {
   ended.serial = party.report.serial;
   if (refusal) ended.refusal = std::move(refusal);
   tally(party, -1);
+  if (party.admitted && party.job->second == JobCounts::mapped_type{}) jobs_.erase(party.job);
   lapses_.erase(id);
   --at_home_.at(party.home);
   parties_.erase(id);

@@ -17,6 +17,9 @@ enum class Standing : std::uint8_t {
   gone,      ///< Its home lost it. It has a short grace to turn up elsewhere.
 };
 
+/// By run and job, how many admitted parties have each standing.
+using JobCounts = std::map<std::pair<std::string, std::string>, std::array<std::size_t, 3>>;
+
 struct Party {
   Report report;
   NodeId home = 0;
@@ -25,6 +28,8 @@ struct Party {
   bool admitted = false;
   bool unread = false;  ///< Its report came before the coordinator was serving.
   TxnId txn = TxnId::none;
+  JobCounts::iterator job;  ///< Once it is admitted.
+  std::size_t told_at = 0;  ///< The place of `told` in its home's ruling, until that leaves.
   std::optional<Verdict> told;
 };
 
@@ -35,6 +40,18 @@ class Parties {
   /// Takes in a report. Null if it is out of date, or its party has been refused.
   Party* update(NodeId home, Report report, Millis now);
   Party* find(PartyId id);
+  /// Visits the items in order. Each names a party, whose memory is fetched a few visits ahead.
+  void walk(auto& items, const auto& party_of, const auto& visit) {
+    constexpr std::size_t ahead = 4;
+    for (std::size_t next = 0; next < items.size() + 2 * ahead; ++next) {
+      if (next < items.size()) {
+        parties_.fetch_slot(party_of(items[next]));
+        ended_.fetch_slot(party_of(items[next]));
+      }
+      if (next - ahead < items.size()) parties_.fetch_value(party_of(items[next - ahead]));
+      if (next >= 2 * ahead) visit(items[next - 2 * ahead]);
+    }
+  }
   std::size_t size() const { return parties_.size(); }
   /// Orphans the parties of a home, and returns them.
   std::vector<PartyId> orphan_all_at(NodeId home, Millis now);
@@ -54,8 +71,6 @@ class Parties {
   bool take_refused() { return std::exchange(refused_, false); }
 
  private:
-  using Counts = std::array<std::size_t, 3>;
-
   struct Ended {
     std::uint64_t serial = 0;
     std::optional<Status> refusal;
@@ -63,7 +78,6 @@ class Parties {
 
   /// Answers a report of an unknown party, unless it may bring that party in.
   bool turn_away(NodeId home, const Report& report, Millis now);
-  void tally(const Party& party, int change);
   void set_standing(Party& party, Standing standing, Millis now);
   void forget(Party& party, std::optional<Status> refusal = {});
 
@@ -73,7 +87,7 @@ class Parties {
   std::vector<std::uint32_t> at_home_ =
       std::vector<std::uint32_t>(limits::nodes);  ///< How many each node has.
   std::map<PartyId, Millis> lapses_;
-  std::map<std::pair<std::string, std::string>, Counts> jobs_;
+  JobCounts jobs_;
   PartyTable<Ended> ended_;  ///< Since `ended_since_`.
   PartyTable<Ended> ended_before_;
   Millis ended_since_{0};

@@ -22,6 +22,13 @@ class PartyTable {
   std::size_t size() const { return size_; }
   const std::vector<Slot>& slots() const { return slots_; }
   Value* find(PartyId id) { return slots_[place_of(id)].value.get(); }
+  /// Hints for the processor's cache, to be given in this order and a while apart.
+  void fetch_slot(PartyId id) const { __builtin_prefetch(&slots_[first_place(id)]); }
+  void fetch_value(PartyId id) const {
+    const auto* value = reinterpret_cast<const char*>(slots_[place_of(id)].value.get());
+    for (std::size_t line = 0; value != nullptr && line < sizeof(Value); line += 64)
+      __builtin_prefetch(value + line);
+  }
 
   /// Also says whether it is new. The slot lasts until the next change.
   std::pair<Slot&, bool> find_or_add(PartyId id) {

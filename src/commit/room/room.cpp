@@ -41,7 +41,7 @@ void set_slack(OpenVersions& versions, OpenVersion& version, std::uint64_t share
   const std::uint64_t slack = share / 4 / version.record.ranks;
   if (slack > version.slack / 2 && slack / 2 <= version.slack) return;
   if (std::exchange(version.slack, slack) == slack) return;
-  for (const auto& [number, rank] : version.ranks.by_arrival()) versions.tell_room(version, number);
+  versions.tell_all_their_room(version);
 }
 
 // The share of `used` that lies on nodes that are down, leaving or avoided is counted against the others

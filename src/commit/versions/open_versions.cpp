@@ -14,6 +14,8 @@ namespace {
 
 constexpr const char* revoked_reason = "the credential of one of its writers was revoked";
 
+PartyId party_of(const RankSet::Numbered& rank) { return rank.second.party; }
+
 std::string base_name(std::optional<VersionId> base) {
   return base ? fmt::format("base {}", *base) : "no base";
 }
@@ -183,7 +185,12 @@ void OpenVersions::update(Party& party, TxnId txn) {
   version.ranks.update(report, party.home);
   if (version.watched) note_times(version, report, state_.wall);
   if (version.options.deadline == deadline) return tell_room(version, writing.rank);
-  for (const auto& [number, rank] : version.ranks.by_arrival()) tell_room(version, number);
+  tell_all_their_room(version);
+}
+
+void OpenVersions::tell_all_their_room(const OpenVersion& version) {
+  state_.parties.walk(version.ranks.by_arrival(), party_of,
+                      [&](const RankSet::Numbered& rank) { tell_room(version, rank.first); });
 }
 
 void OpenVersions::orphaned(const Party& party) {
@@ -311,9 +318,9 @@ void OpenVersions::commit(TxnId txn) {
 
 void OpenVersions::close(TxnId txn) {
   const Verdict verdict = final_verdict(state_, state_.ledger.at(txn));
-  for (const auto& [number, rank] : versions_.at(txn).ranks.by_arrival()) {
-    if (Party* party = state_.parties.find(rank.party)) state_.parties.tell(*party, verdict);
-  }
+  state_.parties.walk(versions_.at(txn).ranks.by_arrival(), party_of, [&](const RankSet::Numbered& rank) {
+    if (Party* party = state_.parties.find(party_of(rank))) state_.parties.tell(*party, verdict);
+  });
   versions_.erase(txn);
 }
 

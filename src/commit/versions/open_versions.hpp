@@ -99,6 +99,7 @@ class OpenVersions {
   /// Meets the wants of the version's ranks while `free` lasts, and tells them.
   void grant(OpenVersion& version, std::uint64_t& free);
   /// Tells a rank how much room it has.
+  void tell_all_their_room(const OpenVersion& version);
   void tell_room(const OpenVersion& version, std::uint32_t rank);
   /// These record the outcome, tell the ranks, and destroy the OpenVersion.
   void abort(TxnId txn, Errc code, std::string_view reason);

@@ -98,19 +98,37 @@ bool RankSet::unfinish(std::uint32_t number) {
 }
 
 void RankSet::expect(const RankBits& ranks) {
-  ranks.without(admitted_).for_each([this](std::uint32_t rank) { admit(rank); });
+  ranks.for_each([this](std::uint32_t rank) { admit(rank); });
 }
 
 void RankSet::admit(std::uint32_t rank) {
-  if (rank >= size_ || !admitted_.insert(rank)) return;
+  if (rank >= size_) return;
+  if (rank >= admitted_.size()) admitted_.resize(rank + 1);
+  if (admitted_[rank]) return;
+  admitted_[rank] = true;
   ++admitted_count_;
-  newcomers_.insert(rank);
+  newcomers_.push_back(rank);
+}
+
+RankBits RankSet::admitted() const {
+  RankBits ranks;
+  for (std::uint32_t rank = 0; rank < admitted_.size(); ++rank) {
+    if (admitted_[rank]) ranks.insert(rank);
+  }
+  return ranks;
+}
+
+RankBits RankSet::take_newcomers() {
+  RankBits ranks;
+  std::ranges::sort(newcomers_);
+  for (const std::uint32_t rank : std::exchange(newcomers_, {})) ranks.insert(rank);
+  return ranks;
 }
 
 std::string RankSet::missing() const {
   if (admitted_count_ == arrived()) return "";
   Spans spans;
-  admitted_.for_each([&](std::uint32_t rank) {
+  admitted().for_each([&](std::uint32_t rank) {
     if (find(rank) == nullptr) append(spans, rank);
   });
   return name_ranks(spans);

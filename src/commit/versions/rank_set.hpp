@@ -63,10 +63,10 @@ class RankSet {
   /// Names the ranks that are expected but not present. Empty if there are none.
   std::string missing() const;
   /// Those that are present or expected.
-  const RankBits& admitted() const { return admitted_; }
+  RankBits admitted() const;
   std::uint32_t admitted_count() const { return admitted_count_; }
   /// Those of them that are new since the last call.
-  RankBits take_newcomers() { return std::exchange(newcomers_, {}); }
+  RankBits take_newcomers();
 
   /// Whether a rank waits for nodes that are down or full.
   bool any_held() const { return held_ > 0; }
@@ -104,9 +104,9 @@ class RankSet {
   std::uint32_t size_;
   std::deque<Numbered> ranks_;         ///< In the order of their arrival.
   std::vector<std::uint32_t> places_;  ///< By rank, its place there from 1, or 0.
-  RankBits admitted_;
+  std::vector<bool> admitted_;         ///< By rank, up to the highest.
   std::uint32_t admitted_count_ = 0;
-  RankBits newcomers_;
+  std::vector<std::uint32_t> newcomers_;
   std::set<std::uint32_t> wanting_;
   std::uint32_t finished_ = 0;
   std::uint32_t have_read_ = 0;
