@@ -182,6 +182,35 @@ void measure_wide(std::string_view name, const std::vector<Block>& blocks, std::
          decoding);
 }
 
+/// What shorter narrow frames would cost, and what a cell would then fetch.
+void measure_frame_sizes(const std::vector<Block>& blocks) {
+  FrameEncoder encoder;
+  const Buffer out = Buffer::allocate(limits::frame_bytes + frame_overhead_bytes);
+  for (const Effort effort : {Effort::fast, Effort::best}) {
+    for (std::size_t most = limits::frame_bytes; most >= 32 * KiB; most /= 2) {
+      double raw_bytes = 0, stored_bytes = 0, fetched = 0;
+      const double seconds = best_seconds(5, [&] {
+        raw_bytes = stored_bytes = fetched = 0;
+        for (const auto& [bytes, layout] : blocks) {
+          const auto [frame_bytes, hint] = plan_frames(layout);
+          const std::size_t plane = size_of(hint.type) * std::max(hint.row_elements * hint.plane_rows, 1U);
+          const std::size_t step = std::min<std::size_t>(std::max(most / plane * plane, plane), frame_bytes);
+          for (std::size_t at = 0; at < bytes.size(); at += step) {
+            const ByteView raw = bytes_of(std::string_view(bytes).substr(at, step));
+            const auto stored = static_cast<double>(encoder.encode(raw, hint, effort, 0, out.span()));
+            raw_bytes += static_cast<double>(raw.size());
+            stored_bytes += stored;
+            fetched += stored * static_cast<double>(raw.size());
+          }
+        }
+      });
+      fmt::print("{:<7} frames of {:3} KiB  ratio {:6.3f}  encode {:5.0f} MB/s  a cell fetches {:3.0f} kB\n",
+                 effort == Effort::fast ? "fast" : "careful", most / KiB, raw_bytes / stored_bytes,
+                 raw_bytes / seconds / 1e6, fetched / raw_bytes / 1e3);
+    }
+  }
+}
+
 void measure(std::string_view name, const std::vector<Block>& blocks, bool each_isa = false) {
   struct Frame {
     ByteView raw;
@@ -282,6 +311,7 @@ void measure_files(const std::vector<std::string>& paths) {
   if (!arrays.empty()) {
     measure("a block for each variable", variables, true);
     measure("a block for each array", arrays);
+    measure_frame_sizes(arrays);
   }
   measure("files as bytes", files);
 }

@@ -32,6 +32,7 @@ void write_samples(const std::filesystem::path& folder) {
   };
   for (const auto& [name, block] : {std::pair{"gas", samples::gas<T>(7)},
                                     {"staggered", samples::staggered<T>(8)},
+                                    {"guided", samples::guided<T>(16)},
                                     {"ghosts", samples::ghosts<T>(6)},
                                     {"extremes", samples::extremes<T>(8)}}) {
     write(name, block, samples::cube_of(block));

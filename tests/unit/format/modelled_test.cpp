@@ -48,6 +48,10 @@ TYPED_TEST(Modelled, DerivedVariablesCostLittle) {
   EXPECT_LT(bits_from(samples::staggered<TypeParam>(24), 2), 4);
 }
 
+TYPED_TEST(Modelled, NoiseThatVariablesShareIsStoredOnce) {
+  EXPECT_LT(bits_from(samples::guided<TypeParam>(16), 1), sizeof(TypeParam) == 8 ? 32 : 10);
+}
+
 TYPED_TEST(Modelled, SumsProductsAndRemaindersAreFound) {
   using T = TypeParam;
   for (const auto derive : std::initializer_list<T (*)(T, T, T)>{

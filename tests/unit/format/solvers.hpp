@@ -129,4 +129,21 @@ inline codec::Cube cube_of(const Block& block) {
           extent(3)};
 }
 
+/// Two variables with opposite noise, too coarse for a formula to pass for exact.
+template <class T>
+Block guided(std::size_t side) {
+  const std::size_t cells = side * side * side;
+  std::vector<T> values(2 * cells);
+  std::mt19937_64 random(1);
+  for (std::size_t i = 0; i < cells; ++i) {
+    constexpr int noise_bits = sizeof(T) == 8 ? 38 : 16;
+    const T noise = static_cast<T>(random() >> (64 - noise_bits)) * std::numeric_limits<T>::epsilon();
+    values[i] = 1 + noise;
+    values[cells + i] = T(1.75) - noise;
+  }
+  Block block = block_of(values);
+  block.layout.shape = {2, side, side, side};
+  return block;
+}
+
 }  // namespace cairn::format::samples

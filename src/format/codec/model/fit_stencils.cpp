@@ -45,7 +45,8 @@ CAIRN_KERNEL inline std::size_t take_samples(const Cube& cube, std::size_t place
     return magnitude((at[0] - at[1]) - (at[3] - at[4]) - (at[9] - at[10]) + (at[12] - at[13]));
   };
   const Vector<double> error = plain_error(0);
-  Vector<double> scale = 1 / (error + plain_error(1) + plain_error(3) + plain_error(9));
+  // A cell whose errors are all small by chance must not outweigh the rest.
+  Vector<double> scale = 1 / (error / 2 + total / 4096 + plain_error(1) + plain_error(3) + plain_error(9));
   const auto misses = miss_lengths<T>(gather<T>(values, cells), evaluate_at<T>(formula, values, cells));
   constexpr double rounding = sizeof(T) == 8 ? 1e-14 : 0;
   Vector<std::uint64_t> kept{};
@@ -64,9 +65,9 @@ CAIRN_KERNEL inline std::size_t take_samples(const Cube& cube, std::size_t place
 template <class T>
 CAIRN_KERNEL inline void sum_products(const Cube& cube, const Bits<T>* values, const Formula& formula,
                                       Products& products) {
-  const std::size_t place = (cube.planes > 2 ? 18 : 0) + (cube.rows > 2 ? 6 : 0) + (cube.columns > 2 ? 2 : 0);
+  const std::size_t place = inner_place(cube);
   products.place = place;
-  const std::size_t wanted = std::clamp<std::size_t>(cube.cells() / 8, 384, 3072);
+  const std::size_t wanted = std::clamp<std::size_t>(cube.cells() / 16, 384, 4096);
   SampleBatch batch;
   for (std::size_t n = 0; n < std::min(wanted, cube.cells());) {
     std::size_t count = 0;

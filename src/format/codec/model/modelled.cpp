@@ -11,7 +11,7 @@ namespace {
 
 constexpr std::uint8_t model_version = 1;
 constexpr std::size_t model_header_bytes = 24;
-constexpr std::size_t state_bytes = 8;
+constexpr std::size_t state_bytes = 16;
 
 /// The variables one after another, with the room around them that a Walk needs.
 template <class U>
@@ -76,7 +76,7 @@ template <class T>
   store_fields(out.data(), model_version, cube.width, cube.interleaved, cube.variables, cube.planes,
                cube.rows, cube.columns, crc32c(raw), static_cast<std::uint32_t>(bit_bytes));
   std::byte* const state = std::copy_n(bits.get(), bit_bytes, &out[model_header_bytes]);
-  store(state, symbols.state);
+  store_fields(state, symbols.states[0], symbols.states[1]);
   std::ranges::copy(std::as_bytes(symbols.words), state + state_bytes);
   return size;
 }

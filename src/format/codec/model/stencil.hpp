@@ -13,6 +13,11 @@ constexpr bool has_tap(std::size_t place, std::size_t tap) {
   return tap / 9 <= place / 9 && tap / 3 % 3 <= place / 3 % 3 && tap % 3 <= place % 3;
 }
 
+/// Where most cells are.
+constexpr std::size_t inner_place(const Cube& cube) {
+  return (cube.planes > 2 ? 18 : 0) + (cube.rows > 2 ? 6 : 0) + (cube.columns > 2 ? 2 : 0);
+}
+
 /// The tap whose weight is not stored, since it makes the sum one.
 constexpr std::size_t base_tap(std::size_t place) {
   return has_tap(place, 3) ? 3 : has_tap(place, 9) ? 9 : 1;

@@ -43,9 +43,12 @@ class alignas(32) Odds {
 
   CAIRN_KERNEL void learn(unsigned symbol) {
     const auto starts = get<Starts>(starts_.data());
-    const int slowness = std::bit_width(seen_);
-    put(starts_.data(), starts + ((get<Starts>(targets[symbol].data()) - starts) >> slowness));
-    seen_ += seen_ < 128;
+    const Starts way = get<Starts>(targets[symbol].data()) - starts;
+    if (seen_ == 128) [[likely]] {
+      put(starts_.data(), starts + (way >> 8));
+    } else {
+      put(starts_.data(), starts + (way >> static_cast<int>(std::bit_width(seen_++))));
+    }
   }
 
  private:
@@ -93,10 +96,13 @@ struct StreamWriter {
 };
 
 /// rANS codes the last symbol first. The words take the place of the last notes, of which `words` are left.
+/// Two states take turns, so that neither waits for the other's division.
 struct SymbolStream {
   explicit SymbolStream(std::span<std::uint32_t> notes) {
     std::size_t first = notes.size();
+    std::uint64_t state = least_state, other = least_state;
     for (std::size_t i = notes.size(); i-- > 0;) {
+      std::swap(state, other);
       const std::uint64_t start = notes[i] >> 16;
       const std::uint64_t share = notes[i] & 0xffff;
       const bool full = state >> (63 - odds_bits) >= share;
@@ -105,10 +111,11 @@ struct SymbolStream {
       state >>= full * 32;
       state = (state / share << odds_bits) + state % share + start;
     }
+    states = {state, other};
     words = notes.subspan(first);
   }
 
-  std::uint64_t state = least_state;
+  std::array<std::uint64_t, 2> states;
   std::span<const std::uint32_t> words;
 };
 
@@ -117,13 +124,14 @@ class StreamReader {
  public:
   static constexpr bool writes = false;
 
-  /// `streams` has the bits, then at least the state of the symbols.
+  /// `streams` has the bits, then at least the states of the symbols.
   StreamReader(std::span<const std::byte> streams, std::size_t bit_bytes)
       : bytes_(streams.data()),
         bit_bytes_(bit_bytes),
         last_word_(streams.size() - 4),
-        word_(bit_bytes + sizeof state_),
-        state_(get<std::uint64_t>(bytes_ + bit_bytes)) {}
+        word_(bit_bytes + 2 * sizeof state_),
+        state_(get<std::uint64_t>(bytes_ + bit_bytes)),
+        other_(get<std::uint64_t>(bytes_ + bit_bytes + sizeof state_)) {}
 
   CAIRN_KERNEL std::uint64_t bits(std::uint64_t, int count) {
     const std::uint64_t ahead = get<std::uint64_t>(bytes_ + least_of(bit_ / 8, bit_bytes_)) >> bit_ % 8;
@@ -138,13 +146,15 @@ class StreamReader {
     const std::uint64_t low = state_ < least_state;
     state_ = state_ << 32 * low | (get<std::uint32_t>(bytes_ + least_of(word_, last_word_)) & -low);
     word_ += 4 * low;
+    std::swap(state_, other_);
     odds.learn(value);
     return value;
   }
 
   bool overran() const { return bit_ > 8 * bit_bytes_ || word_ > last_word_ + 4; }
   bool ended() const {
-    return (bit_ + 7) / 8 == bit_bytes_ && word_ == last_word_ + 4 && state_ == least_state;
+    return (bit_ + 7) / 8 == bit_bytes_ && word_ == last_word_ + 4 && state_ == least_state &&
+           other_ == least_state;
   }
 
  private:
@@ -154,6 +164,7 @@ class StreamReader {
   std::size_t bit_ = 0;
   std::size_t word_;
   std::uint64_t state_;
+  std::uint64_t other_;
 };
 
 /// One symbol if `value` is one of the 15 from `lowest` on. Otherwise the last symbol, and `width` bits.
@@ -173,7 +184,7 @@ constexpr int longest_tail = 56;
 template <class Stream>
 CAIRN_KERNEL inline std::uint64_t code_tail(Stream& stream, std::uint64_t value, int length) {
   const int count = length - (length > 0);
-  return stream.bits(value, count) | std::uint64_t{length > 0} << count;
+  return stream.bits(value, count) | std::uint64_t{1} << length >> 1;
 }
 
 /// A length and a tail. A length that no writer gives is cut, and left to the checksum.

@@ -4,7 +4,8 @@
 #include <algorithm>
 #include <vector>
 
-#include "format/codec/model/stencil.hpp"
+#include "base/buffer.hpp"
+#include "format/codec/model/guide.hpp"
 
 namespace cairn::format::codec {
 
@@ -25,8 +26,14 @@ class Walk {
         sums_(cube.columns + spare_values),
         spreads_(cube.columns + spare_values),
         results_(cube.columns + spare_values),
-        hints_(Stream::writes ? cube.columns + spare_values : 0),
-        errors_(std::min(cube.rows + 1, cube.planes * cube.rows) * (cube.columns + 2) + spare_values),
+        predictions_(cube.columns + spare_values),
+        exponents_(cube.columns + spare_values),
+        contexts_(cube.columns + spare_values),
+        choices_(Stream::writes ? cube.columns + spare_values : 0),
+        misses_(choices_.size()),
+        escape_misses_(choices_.size()),
+        residuals_(Buffer::allocate(cube.bytes() + spare_values * sizeof(T))),
+        errors_(std::min(cube.rows + 1, cube.planes * cube.rows) * (cube.columns + 1 + lanes) + spare_values),
         escapes_(2 * cube.columns + 2 + cube.cells()) {}
 
   Stream& stream() { return stream_; }
@@ -42,9 +49,13 @@ class Walk {
     code_stencils(stream_, stencil_odds_, cube_, stencils);
     for (std::size_t place = 0; place < taps; ++place)
       kernels_[place] = Kernel(cube_, place, stencils[place]);
+    T* const residuals = reinterpret_cast<T*>(residuals_.data()) + variable * cube_.cells();
+    if constexpr (Stream::writes)
+      guide_ = fit_guide<T>(cube_, variable, first, residuals, kernels_[inner_place(cube_)]);
+    code_guide(stream_, variable, guide_);
     with_isa(isa_, [&]() CAIRN_KERNEL {
       for (std::size_t z = 0; z < cube_.planes; ++z) {
-        for (std::size_t y = 0; y < cube_.rows; ++y) code_row(first, z, y);
+        for (std::size_t y = 0; y < cube_.rows; ++y) code_row(first, residuals, z, y);
       }
     });
   }
@@ -75,31 +86,39 @@ class Walk {
 
   struct Row {
     U* values;
+    T* residuals;
+    const U* near;          ///< The row above, or else the one a plane back.
     const Kernel* kernels;  ///< For the first cell, the second, and the others.
     double* errors;
     std::uint8_t* escapes;  ///< The last variable's, until they are overwritten.
     bool first;
   };
 
-  /// The errors of a row that is at most a plane back. Each row has its end cells twice.
+  /// The errors of a row that is at most a plane back. Each row has its end cells twice, and room for a
+  /// vector.
   double* errors_of(std::size_t slot, std::size_t rows_back = 0) {
     return &errors_[(slot >= rows_back ? slot - rows_back : slot + cube_.rows + 1 - rows_back) *
-                        (cube_.columns + 2) +
+                        (cube_.columns + 1 + lanes) +
                     1];
   }
 
-  CAIRN_KERNEL void code_row(U* first, std::size_t z, std::size_t y) {
+  CAIRN_KERNEL void code_row(U* first, T* residuals, std::size_t z, std::size_t y) {
     const std::size_t columns = cube_.columns;
     const std::size_t cell = z * cube_.plane() + y * columns;
     slot_ = cell == 0 || slot_ == cube_.rows ? 0 : slot_ + 1;
-    const Row row{first + cell, &kernels_[9 * least_of<std::size_t>(z, 2) + 3 * least_of<std::size_t>(y, 2)],
-                  errors_of(slot_), &escapes_[2 * columns + 2 + cell], cell == 0};
+    const Row row{first + cell,
+                  residuals + cell,
+                  first + cell - (y > 0 ? columns : cube_.plane()),
+                  &kernels_[9 * least_of<std::size_t>(z, 2) + 3 * least_of<std::size_t>(y, 2)],
+                  errors_of(slot_),
+                  &escapes_[2 * columns + 2 + cell],
+                  cell == 0};
     const double* const near = errors_of(slot_, cell == 0 ? 0 : y > 0 ? 1 : cube_.rows);
 
     unsigned kind = plain;
     if constexpr (Stream::writes) {
       apply_formula(row.values);
-      kind = choose_kind(row.values);
+      kind = choose_kind(row);
     }
     kind = stream_.symbol(row_odds_[last_kind_][y % 2], kind);
     if (kind >= row_kinds)
@@ -110,25 +129,27 @@ class Walk {
     if (kind > mixed) {
       if (!Stream::writes) std::copy_n(source_of(kind, row.values), columns, row.values);
       std::fill_n(row.escapes, columns, kind == as_formula ? by_formula : kind == as_above ? above : behind);
+      std::fill_n(row.residuals, columns, 0);
       if (row.first) {
         std::fill_n(row.errors, columns, 0);
       } else {
         std::copy_n(near, columns, row.errors);
       }
     } else {
-      sum_earlier_rows(row);
-      if (row.first) {
-        std::fill_n(spreads_.data(), columns, 0);
-      } else {
+      if (!Stream::writes) sum_earlier_rows(row);
+      if (!row.first) {
         const double* const far = z > 0 ? errors_of(slot_, cube_.rows) : near;
         spread_errors(near, far, z > 0 && y + 1 < cube_.rows ? errors_of(slot_, cube_.rows - 1) : far);
       }
-      if (kind == mixed) {
-        code_cells<true>(row);
-      } else {
-        code_cells<false>(row);
-        std::fill_n(row.escapes, columns, none);
+      // No cell's context waits for the cell before. The first row has only its own earlier cells to go by.
+      for (std::size_t begin = 0, end = 0; begin < columns; begin = end) {
+        end = row.first ? least_of(begin + lanes, columns) : columns;
+        if (row.first) spread_along(row, begin);
+        expect_lengths(row, begin, end);
+        kind == mixed ? code_cells<true>(row, begin, end) : code_cells<false>(row, begin, end);
+        note_errors(row, begin, end);
       }
+      if (kind == plain) std::fill_n(row.escapes, columns, none);
     }
     row.errors[-1] = row.errors[0];
     row.errors[columns] = row.errors[columns - 1];
@@ -138,20 +159,32 @@ class Walk {
     return kind == as_formula ? results_.data() : row - (kind == as_above ? cube_.columns : cube_.plane());
   }
 
-  CAIRN_KERNEL void apply_formula(const U* row) {
+  static CAIRN_KERNEL Vector<U> settled_lanes(Vector<T> values) {
     constexpr U infinite = low_bits(~U{0}, exponent_bits<T>) << fraction_bits<T>;
+    return (Vector<U>)values & (Vector<U>)(((Vector<U>)values & infinite) != infinite);
+  }
+
+  static CAIRN_KERNEL Vector<double> eight(const void* from) {
+    return __builtin_convertvector(get<Vector<T>>(from), Vector<double>);
+  }
+
+  /// A field of the kernels of eight cells from `x` on, which is a multiple of eight.
+  static CAIRN_KERNEL Vector<double> of_kernels(const Row& row, std::size_t x, double Kernel::* field) {
+    Vector<double> all = row.kernels[2].*field - Vector<double>{};
+    if (x == 0) all[0] = row.kernels[0].*field, all[1] = row.kernels[1].*field;
+    return all;
+  }
+
+  CAIRN_KERNEL void apply_formula(const U* row) {
     for (std::size_t x = 0; x < cube_.columns; x += lanes) {
-      const auto result = (Vector<U>)evaluate<T>(
+      const auto result = evaluate<T>(
           formula_, [&](std::size_t distance) CAIRN_KERNEL { return get<Vector<T>>(row + x - distance); });
-      put(&results_[x], result & (Vector<U>)((result & infinite) != infinite));
+      put(&results_[x], settled_lanes(result));
     }
   }
 
   /// The part of each prediction that does not wait for the cell before.
   CAIRN_KERNEL void sum_earlier_rows(const Row& row) {
-    const auto eight = [](const U* from) CAIRN_KERNEL {
-      return __builtin_convertvector(get<Vector<T>>(from), Vector<double>);
-    };
     for (std::size_t x = 2; x < cube_.columns; x += 2 * lanes) {
       Vector<double> low{}, high{};
       for (const auto& [distance, weight] : row.kernels[2].terms) {
@@ -167,6 +200,9 @@ class Walk {
         sum += weight * get<T>(row.values + x - distance);
       sums_[x] = sum;
     }
+    const T* const guiding = row.residuals - guide_.back * cube_.cells();
+    for (std::size_t x = 0; guide_.back > 0 && x < cube_.columns; x += lanes)
+      put(&sums_[x], get<Vector<double>>(&sums_[x]) + double{guide_.weight} * eight(guiding + x));
   }
 
   /// The part of each expected error that comes from earlier rows.
@@ -174,7 +210,40 @@ class Walk {
     for (std::size_t x = 0; x < cube_.columns; x += lanes) {
       const auto at = [x](const double* errors) CAIRN_KERNEL { return get<Vector<double>>(errors + x); };
       const Vector<double> sides = (at(near - 1) + at(near + 1)) + (at(far - 1) + at(far + 1));
-      put(&spreads_[x], (at(near) + at(far)) * 0.1875 + (sides + at(beyond)) * 0.078125);
+      put(&spreads_[x], (at(near) + at(far)) * 0.25 + (sides + at(beyond)) * 0.09375);
+    }
+  }
+
+  CAIRN_KERNEL void spread_along(const Row& row, std::size_t x) {
+    double sum = 0;
+    for (std::size_t before = x - least_of(x, lanes); before < x; ++before) sum += row.errors[before];
+    put(&spreads_[x], sum / lanes - Vector<double>{});
+  }
+
+  /// The exponent of each expected error, and the context that goes with it for a value like the near one.
+  CAIRN_KERNEL void expect_lengths(const Row& row, std::size_t begin, std::size_t end) {
+    using Ints = Vector<std::int32_t>;
+    for (std::size_t x = begin; x < end; x += lanes) {
+      const Vector<double> error = get<Vector<double>>(&spreads_[x]) * of_kernels(row, x, &Kernel::gain);
+      const Ints half_bits = __builtin_convertvector((Vector<std::uint64_t>)error >> 51, Ints);
+      const Ints exponent = (half_bits >> 1) - exponent_offset;
+      const auto near = get<Vector<U>>(row.first && x > 0 ? row.values + x - lanes : row.near + x);
+      const Ints expected = exponent + (fraction_bits<T> + 2) -
+                            __builtin_convertvector(near << 1 >> (fraction_bits<T> + 1), Ints);
+      put(&exponents_[x], exponent);
+      put(&contexts_[x],
+          expected < below_expected ? greatest_of(expected, Ints{}) : below_expected + (half_bits & 1));
+    }
+  }
+
+  CAIRN_KERNEL void note_errors(const Row& row, std::size_t begin, std::size_t end) {
+    for (std::size_t x = begin; x < end; x += lanes) {
+      const auto residuals =
+          (Vector<T>)settled_lanes(get<Vector<T>>(row.values + x) - get<Vector<T>>(&predictions_[x]));
+      put(row.residuals + x, residuals);
+      const auto sizes = __builtin_convertvector((Vector<T>)((Vector<U>)residuals << 1 >> 1), Vector<double>);
+      const Vector<double> errors = sizes * of_kernels(row, x, &Kernel::inverse_gain);
+      put(row.errors + x, errors < 0x1p1000 ? errors : Vector<double>{});
     }
   }
 
@@ -195,109 +264,112 @@ class Walk {
     return escape <= behind ? *copied(escape, row + x) : settled(computed<T>(escape, row + x, &results_[x]));
   }
 
-  /// Also notes for each cell the escape that comes nearest, if any is nearly exact.
-  CAIRN_KERNEL unsigned choose_kind(const U* row) {
+  /// Also notes each cell's prediction, its escape if one is much nearer, and its miss.
+  CAIRN_KERNEL unsigned choose_kind(const Row& row) {
     const std::size_t columns = cube_.columns;
     for (const unsigned kind : {as_formula, as_above, as_behind}) {
-      const U* const source = source_of(kind, row);
-      if (*row == *source && std::equal(row, row + columns, source)) return kind;
+      const U* const source = source_of(kind, row.values);
+      if (*row.values == *source && std::equal(row.values, row.values + columns, source)) return kind;
     }
+    sum_earlier_rows(row);
     constexpr U nearly_exact = sizeof(T) == 8 ? 1 << 12 : 1 << 2;
-    Vector<U> any{};
+    Vector<U> saved{};
     for (std::size_t x = 0; x < columns; x += lanes) {
-      const auto values = get<Vector<U>>(row + x);
-      Vector<U> hints{};
+      const U* const at = row.values + x;
+      const auto values = get<Vector<U>>(at);
+      Vector<U> choices{};
+      Vector<U> least{};
       Vector<U> bar = Vector<U>{} + (U{1} << (formula_miss_bits<T> - 1));
 #pragma GCC unroll 8
       for (unsigned turn = 0; turn < by_formula; ++turn) {
         const unsigned escape = turn == 0 ? by_formula : turn;
         const Vector<U> miss = miss_of<U>(
-            values, escape <= behind ? get<Vector<U>>(copied(escape, row + x))
-                                     : (Vector<U>)computed<Vector<T>>(escape, row + x, &results_[x]));
-        hints = miss < bar ? Vector<U>{} + escape : hints;
+            values, escape <= behind ? get<Vector<U>>(copied(escape, at))
+                                     : settled_lanes(computed<Vector<T>>(escape, at, &results_[x])));
+        choices = miss < bar ? Vector<U>{} + escape : choices;
+        least = miss < bar ? miss : least;
         bar = least_of(least_of(bar, miss >> 1), Vector<U>{} + nearly_exact);
       }
-      put(&hints_[x], hints);
-      any |= hints & (Vector<U>)(Vector<U>{0, 1, 2, 3, 4, 5, 6, 7} < static_cast<U>(columns - x));
+      const Vector<double> sums = get<Vector<double>>(&sums_[x]) +
+                                  of_kernels(row, x, &Kernel::second_left) * eight(at - 2) +
+                                  of_kernels(row, x, &Kernel::left) * eight(at - 1);
+      const Vector<U> predicted = settled_lanes(__builtin_convertvector(sums, Vector<T>));
+      const Vector<U> misses = zigzag<U>(values - predicted);
+      choices = least <= misses >> 4 ? choices : Vector<U>{};
+      put(&predictions_[x], predicted);
+      put(&choices_[x], choices);
+      put(&misses_[x], misses);
+      put(&escape_misses_[x], least);
+      const auto counts = (choices != 0) & (Vector<U>{0, 1, 2, 3, 4, 5, 6, 7} < static_cast<U>(columns - x));
+      saved += (bit_lengths<U>(misses) - bit_lengths<U>(least) + 1) & (Vector<U>)counts;
     }
-    return or_lanes(any) != 0 ? mixed : plain;
+    // A mixed row takes twice the symbols, and twice the time.
+    return add_lanes(saved) > columns / 2 ? mixed : plain;
   }
 
   template <bool may_escape>
-  CAIRN_KERNEL void code_cells(const Row row) {
+  CAIRN_KERNEL void code_cells(const Row row, std::size_t begin, std::size_t end) {
     // Stores of bytes could change any member, for all that the compiler knows.
     Stream stream = stream_;
     const std::size_t columns = cube_.columns;
     const double* const sums = sums_.data();
-    const double* const spreads = spreads_.data();
-    const double own_share = row.first ? 1 : 0.25;
-    double error = spreads[0];
-    double last = 0;
-    double second_last = 0;
+    U* const predictions = predictions_.data();
+    double last = get<T>(row.values + begin - 1);
+    double second_last = get<T>(row.values + begin - 2);
     int last_length = last_length_;
-    for (std::size_t x = 0; x < columns; ++x) {
-      const Kernel& kernel = row.kernels[least_of<std::size_t>(x, 2)];
-      const U predicted =
-          settled(static_cast<T>(sums[x] + kernel.second_left * second_last + kernel.left * last));
+    for (std::size_t x = begin; x < end; ++x) {
+      if constexpr (!Stream::writes) {
+        const Kernel& kernel = row.kernels[least_of<std::size_t>(x, 2)];
+        predictions[x] =
+            settled(static_cast<T>(sums[x] + kernel.second_left * second_last + kernel.left * last));
+      }
+      const U predicted = predictions[x];
       U value = Stream::writes ? row.values[x] : 0;
 
       unsigned escape = none;
       if constexpr (may_escape) {
-        U guess = 0;
-        if (Stream::writes && hints_[x] != none) {
-          guess = escaped(hints_[x], row.values, x);
-          const U miss = miss_of<U>(value, guess);
-          if (miss <= least_of<U>(miss_of<U>(value, predicted) >> 4, U{1} << formula_miss_bits<T>))
-            escape = hints_[x];
-        }
         std::uint8_t* const at = row.escapes + x;
         const unsigned elsewhere = *at != none ? *at : *(at - 2 * columns);
         const unsigned before = (at[-1] != none) + (at[-1] == by_formula);
-        escape = stream.symbol(escape_odds_[at[-2]][elsewhere][before], escape);
-        if (escape >= escapes)
+        escape = stream.symbol(escape_odds_[at[-2]][elsewhere][before], Stream::writes ? choices_[x] : 0);
+        if (!Stream::writes && escape >= escapes)
           fail(Errc::refused, "a frame has a kind of cell that this Cairn does not know: upgrade it");
         *at = escape;
         if (escape != none) {
-          if (!Stream::writes) guess = escaped(escape, row.values, x);
-          const U miss = code_natural(stream, miss_odds_[escape][least_of((last_length + 3) / 4, 4)],
-                                      miss_of<U>(value, guess), greatest_of(last_length - 10, 0));
+          const U miss =
+              code_natural(stream, miss_odds_[escape][least_of((last_length + 3) / 4, 4)],
+                           Stream::writes ? escape_misses_[x] : 0, greatest_of(last_length - 10, 0));
           last_length = std::bit_width(miss);
-          if (!Stream::writes) value = corrected(guess, miss);
+          if (!Stream::writes) value = corrected(escaped(escape, row.values, x), miss);
         }
       }
-      if (escape == none) {
-        value = code_value(stream, value, predicted, (spreads[x] + own_share * error) * kernel.gain);
-      }
+      if (escape == none)
+        value = code_value(stream, value, predicted, Stream::writes ? misses_[x] : 0, exponents_[x],
+                           contexts_[x]);
 
-      if (!Stream::writes) row.values[x] = value;
-      second_last = last;
-      last = std::bit_cast<T>(value);
-      error = std::abs(last - std::bit_cast<T>(predicted)) * kernel.inverse_gain;
-      if (!(error < 0x1p1000)) [[unlikely]]
-        error = 0;
-      row.errors[x] = error;
+      if constexpr (!Stream::writes) {
+        row.values[x] = value;
+        second_last = std::exchange(last, std::bit_cast<T>(value));
+      }
     }
     last_length_ = last_length;
     stream_ = stream;
   }
 
-  CAIRN_KERNEL U code_value(Stream& stream, U value, U predicted, double expected_error) {
-    const int half_bits = std::bit_cast<std::uint64_t>(expected_error) >> 51;
-    const int expected_exponent = (half_bits >> 1) - exponent_offset;
-    int expected = expected_exponent - exponent_of<T>(predicted) + fraction_bits<T> + 2;
-    int context = below_expected + (half_bits & 1);
-    int lowest = expected - below_expected;
-    if (expected < below_expected || expected > last_ordinary) {
-      expected = std::clamp(expected, 0, last_ordinary + 6);
-      context = expected < below_expected ? expected : expected - last_ordinary + below_expected + 1;
-      lowest = std::clamp(lowest, 0, last_ordinary - below_expected);
+  CAIRN_KERNEL U code_value(Stream& stream, U value, U predicted, U miss, int expected_exponent,
+                            int context) {
+    constexpr int last_lowest = last_ordinary - below_expected;
+    int lowest =
+        greatest_of(expected_exponent - exponent_of<T>(predicted) + fraction_bits<T> + 2 - below_expected, 0);
+    if (lowest > last_lowest) [[unlikely]] {
+      context = below_expected + 1 + least_of(lowest - last_lowest, 6);
+      lowest = last_lowest;
     }
-    const U miss = miss_of<U>(value, predicted);
     const int length = code_near(stream, length_odds_[context],
                                  least_of<int>(std::bit_width(miss), unpredicted), lowest, length_bits);
     if (length < unpredicted) [[likely]] {
       const U tail = code_tail(stream, miss, length);
-      return Stream::writes ? value : corrected(predicted, tail);
+      return Stream::writes ? value : predicted + unzigzag(tail);
     }
     const U exponent = code_near(stream, exponent_odds_, exponent_of<T>(value),
                                  expected_exponent - below_expected, exponent_bits<T>);
@@ -312,13 +384,21 @@ class Walk {
   const Isa isa_;
 
   Formula formula_;
+  Guide guide_;
   std::array<Kernel, taps> kernels_;
 
   // For each cell of the row.
   std::vector<double> sums_;
   std::vector<double> spreads_;
   std::vector<U> results_;
-  std::vector<U> hints_;
+  std::vector<U> predictions_;
+  std::vector<std::int32_t> exponents_;
+  std::vector<std::int32_t> contexts_;
+  std::vector<U> choices_;
+  std::vector<U> misses_;
+  std::vector<U> escape_misses_;
+
+  const Buffer residuals_;  ///< Of every value so far.
 
   std::vector<double> errors_;  ///< A ring of a plane and a row.
   std::size_t slot_ = 0;
