@@ -147,7 +147,7 @@ std::vector<Candidate> candidates(bool each_isa) {
 
 void report(std::string_view name, std::string_view codec, double raw_bytes, double stored_bytes,
             double encoding, double decoding) {
-  fmt::print("{:<30} {:<20} ratio {:8.3f}  encode {:6.0f} MB/s  decode {:6.0f} MB/s\n", name, codec,
+  fmt::print("{:<30} {:<20} ratio {:8.4f}  encode {:6.0f} MB/s  decode {:6.0f} MB/s\n", name, codec,
              raw_bytes / stored_bytes, raw_bytes / encoding / 1e6, raw_bytes / decoding / 1e6);
 }
 
@@ -155,7 +155,7 @@ void report(std::string_view name, std::string_view codec, double raw_bytes, dou
 /// all the bytes are in wide frames. The decoder checks them.
 void measure_wide(std::string_view name, const std::vector<Block>& blocks, std::size_t frame_bytes) {
   FrameEncoder encoder;
-  const Buffer decoded = Buffer::allocate(frame_bytes);
+  const Buffer decoded = Buffer::allocate(limits::wide_frame_bytes);
   double raw_bytes = 0, stored_bytes = 0, encoding = 0, decoding = 0;
   for (const auto& [bytes, layout] : blocks) {
     for (std::size_t at = 0; at < bytes.size();) {
@@ -165,7 +165,7 @@ void measure_wide(std::string_view name, const std::vector<Block>& blocks, std::
       std::vector<std::pair<Buffer, std::size_t>> bodies;
       encoding += best_seconds(5, [&, narrow = plan_frames(layout)] {
         bodies.clear();
-        for (const WideFrame& frame : cut_group(group, *cube, frame_bytes))
+        for (const WideFrame& frame : cut_group(group, *cube, frame_bytes, 128 * KiB * cube->width))
           bodies.emplace_back(compress_wide(group, frame, narrow, encoder), frame.cube.bytes());
       });
       for (const auto& body : bodies) {
@@ -257,6 +257,7 @@ void measure(std::string_view name, const std::vector<Block>& blocks, bool each_
 void measure_samples() {
   constexpr std::size_t count = 2 * MiB;
   measure("waves, f64", {samples::waves<double>(128, 10)});
+  measure_frame_sizes({samples::waves<double>(32, 10)});
   measure("waves about zero, f64", {samples::waves<double>(128, 0)});
   measure("waves, f64 as bytes", {samples::untyped(samples::waves<double>(100, 10), 13)});
   measure("waves, f32", {samples::waves<float>(128, 10)});
@@ -312,6 +313,13 @@ void measure_files(const std::vector<std::string>& paths) {
     measure("a block for each variable", variables, true);
     measure("a block for each array", arrays);
     measure_frame_sizes(arrays);
+    for (Block& array : arrays) {
+      std::vector<float> values(array.bytes.size() / sizeof(double));
+      for (std::size_t i = 0; i < values.size(); ++i)
+        values[i] = static_cast<float>(codec::get<double>(&array.bytes[i * sizeof(double)]));
+      array = {samples::block_of(values).bytes, {Type::f32, array.layout.shape}};
+    }
+    measure_wide("arrays rounded to float32", arrays, 512 * KiB);
   }
   measure("files as bytes", files);
 }

@@ -125,13 +125,18 @@ std::optional<Cube> plan_neighbour(const Layout& layout, std::size_t most_bytes)
   return cube_at({axes->width, 1, {shape[0], shape[1], shape[2], shape[3]}}, 0, most_bytes);
 }
 
-std::vector<WideFrame> cut_group(ByteView group, const Cube& cube, std::size_t frame_bytes) {
+std::vector<WideFrame> cut_group(ByteView group, const Cube& cube, std::size_t frame_bytes,
+                                 std::size_t most_bytes) {
   if (cube.bytes() <= frame_bytes) return {{cube}};
   require(cube.interleaved == 0, "interleaved variables are planned a frame at a time");
-  auto slabs = cut_parts(cube, cube.variables, frame_bytes);
+  const auto slabs = cut_parts(cube, cube.variables, frame_bytes);
   const WideFrame& middle = slabs[slabs.size() / 2];
-  return codec::has_formulas(raw_bytes_of(group, middle), middle.cube) ? slabs
-                                                                       : cut_parts(cube, 1, frame_bytes);
+  const Buffer raw = raw_bytes_of(group, middle);
+  const std::size_t derived = codec::count_derived(raw, middle.cube, 0.7);
+  if (derived == 0)
+    return codec::count_derived(raw, middle.cube, 0) > 0 ? slabs : cut_parts(cube, 1, frame_bytes);
+  const std::size_t stretched = frame_bytes * cube.variables / (cube.variables - derived);
+  return cut_parts(cube, cube.variables, std::max(frame_bytes, std::min(stretched, most_bytes)));
 }
 
 Buffer compress_wide(ByteView group, const WideFrame& frame, const FramePlan& narrow, FrameEncoder& encoder) {

@@ -34,8 +34,10 @@ struct WideFrame {
 };
 
 /// Frames of at most `frame_bytes`. They are slabs only if some variables follow from others, since a reader
-/// of one variable must then fetch them all.
-std::vector<WideFrame> cut_group(ByteView group, const codec::Cube& cube, std::size_t frame_bytes);
+/// of one variable must then fetch them all. Derived variables take next to no room, so slabs may exceed
+/// `frame_bytes` by theirs, up to `most_bytes`.
+std::vector<WideFrame> cut_group(ByteView group, const codec::Cube& cube, std::size_t frame_bytes,
+                                 std::size_t most_bytes = 0);
 
 /// The frame's modelled body. It is empty if narrow frames by that plan would be about as small.
 Buffer compress_wide(ByteView group, const WideFrame& frame, const FramePlan& narrow, FrameEncoder& encoder);

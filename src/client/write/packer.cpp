@@ -9,6 +9,8 @@ constexpr std::size_t shared_frame_bytes = 64 * KiB;
 constexpr std::size_t largest_frame = limits::frame_bytes + format::frame_overhead_bytes;
 // A quarter of the limit keeps a cell cheap to read, and most of the gain. See journal/modelled-codec.md.
 constexpr std::size_t automatic_wide_bytes = 512 * KiB;
+// Decoding so many takes about 2 ms.
+constexpr std::size_t automatic_wide_values = 128 * KiB;
 
 using Wanted = StoreOptions::Effort;
 
@@ -58,7 +60,7 @@ format::Effort Packer::effort() const {
 std::size_t Packer::wide_bytes() const {
   const StoreOptions& options = context_.options;
   if (!options.compress || options.effort == Wanted::fast) return 0;
-  const std::size_t affordable = options.memory_bytes / 32 / context_.crew.size();
+  const std::size_t affordable = affordable_bytes();
   if (options.effort == Wanted::best) return std::min(affordable, limits::wide_frame_bytes);
   const bool spare_time = !in_background_ && context_.effort_budget.models(backlog());
   return spare_time ? std::min(affordable, automatic_wide_bytes) : 0;
@@ -149,7 +151,9 @@ void Packer::flush_group() {
   flush_waiting();
   // It is short if a source ended before its shape did, which fails the version.
   if (group_->filled == group_->cube.bytes()) {
-    const auto frames = format::cut_group(group_->bytes, group_->cube, group_->frame_bytes);
+    const auto frames =
+        format::cut_group(group_->bytes, group_->cube, group_->frame_bytes,
+                          std::min(affordable_bytes(), automatic_wide_values * group_->cube.width));
     for (std::size_t at = 0; at < frames.size(); at += context_.crew.size())
       add_wide(
           std::span(frames).subspan(at, std::min<std::size_t>(context_.crew.size(), frames.size() - at)));

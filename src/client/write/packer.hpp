@@ -84,6 +84,7 @@ class Packer {
   };
 
   format::Effort effort() const;
+  std::size_t affordable_bytes() const { return context_.options.memory_bytes / 32 / context_.crew.size(); }
   /// How large a wide frame may be now. 0 if there are to be none.
   std::size_t wide_bytes() const;
   /// See EffortBudget::models.

@@ -82,14 +82,14 @@ template <class T>
 }
 
 template <class T>
-[[gnu::noinline]] bool floats_have_formulas(ByteView raw, const Cube& cube) {
+[[gnu::noinline]] std::size_t count_derived_floats(ByteView raw, const Cube& cube, double least_share) {
   const Variables<Bits<T>> variables(cube);
   variables.read(raw);
-  for (std::size_t v = cube.variables; v-- > 1;) {
-    if (!find_formula<T>(cube, v, variables.first() + v * cube.cells(), best_isa()).steps.empty())
-      return true;
-  }
-  return false;
+  std::size_t count = 0;
+  for (std::size_t v = 1; v < cube.variables; ++v)
+    count += !find_formula<T>(cube, v, variables.first() + v * cube.cells(), best_isa(), least_share)
+                  .steps.empty();
+  return count;
 }
 
 template <class T>
@@ -129,10 +129,11 @@ std::optional<std::size_t> encode_modelled(ByteView raw, const Cube& cube, ByteS
                          : encode_floats<float>(raw, cube, out, isa);
 }
 
-bool has_formulas(ByteView raw, const Cube& cube) {
+std::size_t count_derived(ByteView raw, const Cube& cube, double least_share) {
   require(!raw.empty() && cube.fits(raw.size()), "a cube fits its frame");
   const DefaultArithmetic arithmetic;
-  return cube.width == 8 ? floats_have_formulas<double>(raw, cube) : floats_have_formulas<float>(raw, cube);
+  return (cube.width == 8 ? count_derived_floats<double> : count_derived_floats<float>)(raw, cube,
+                                                                                        least_share);
 }
 
 std::size_t first_source(ByteView raw, const Cube& cube, std::size_t first) {

@@ -14,8 +14,8 @@ namespace cairn::format::codec {
 std::optional<std::size_t> encode_modelled(ByteView raw, const Cube& cube, ByteSpan out,
                                            Isa isa = best_isa());
 
-/// Whether any variable follows from others, so that it pays to keep them in one frame.
-bool has_formulas(ByteView raw, const Cube& cube);
+/// How many variables have a formula that saves at least that share of their bits.
+std::size_t count_derived(ByteView raw, const Cube& cube, double least_share);
 
 /// The earliest variable that those from `first` on follow from closely, or `first`.
 std::size_t first_source(ByteView raw, const Cube& cube, std::size_t first);
