@@ -57,7 +57,7 @@ class EffortBudget {
  private:
   /// What is left over serves the start of the next version, before which nothing has had to wait.
   static constexpr Clock::duration most = 500ms;
-  static constexpr double backlog_of_slow_links = 0.19;  ///< One segment of the widest stripe.
+  static constexpr double backlog_of_slow_links = 0.17;  ///< One segment of the widest stripe.
 
   void add(Clock::duration time, Clock::duration model_time) {
     balance_ = std::clamp(balance_ + time, -most, most);
