@@ -40,6 +40,7 @@ struct Range {
   /// Gives `length` bytes, the same at every call. It is not called before the archive has begun to answer,
   /// so a request needs no memory while it waits. It may block.
   std::function<ByteSpan()> memory;
+  std::function<void()> filled = [] {};  ///< Its memory is not used after this call.
 };
 
 struct Counters {
@@ -89,7 +90,13 @@ class Archive {
 
   virtual std::optional<std::string> get(const std::string& name, const Patience& patience) = 0;
   /// Exactly that range. Returns false if the object is absent, and throws Corrupt if it is too short.
-  virtual bool read_range(const std::string& name, const Range& range, const Patience& patience) = 0;
+  bool read_range(const std::string& name, const Range& range, const Patience& patience) {
+    return read_ranges(name, {&range, 1}, patience);
+  }
+  /// The same in one request, for ranges that each start where the one before ends. They are filled in order.
+  /// Of several, none may be empty.
+  virtual bool read_ranges(const std::string& name, std::span<const Range> ranges,
+                           const Patience& patience) = 0;
   std::optional<Buffer> get_range(const std::string& name, std::uint64_t offset, std::size_t length,
                                   const Patience& patience);
   virtual std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) = 0;

@@ -77,11 +77,16 @@ class DirectoryArchive final : public Archive {
     return with_object(name, patience, [&](const ObjectFile& object) { return read_whole(object); });
   }
 
-  bool read_range(const std::string& name, const Range& range, const Patience& patience) override {
-    const auto read_it = [&](const ObjectFile& object) {
-      check_range(name, object.size, range.offset, range.length);
-      read(object, range.offset, range.memory());
-      if (patience.on_progress) patience.on_progress(range.length);
+  bool read_ranges(const std::string& name, std::span<const Range> ranges,
+                   const Patience& patience) override {
+    const auto read_it = [&, start = ranges.front().offset](const ObjectFile& object) {
+      for (; !ranges.empty(); ranges = ranges.subspan(1)) {
+        const Range& range = ranges.front();
+        check_range(name, object.size, range.offset, range.length);
+        read(object, range.offset, range.memory());
+        if (patience.on_progress) patience.on_progress(range.offset + range.length - start);
+        range.filled();
+      }
       return true;
     };
     return with_object(name, patience, read_it).has_value();
@@ -147,6 +152,8 @@ class DirectoryArchive final : public Archive {
       -> std::optional<std::invoke_result_t<Use, ObjectFile>> {
     check_name(name);
     return Retrier(patience).persevere([&]() -> std::optional<std::invoke_result_t<Use, ObjectFile>> {
+      if (const auto object = ObjectFile::try_open(root_ / name)) return use(*object);
+      // Only an absence or a failure needs the root, to tell what it means.
       const FileTree tree = open_root();
       if (const auto object = tree.find(name)) return use(*object);
       check_is_archive(tree);

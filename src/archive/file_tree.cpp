@@ -3,12 +3,14 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <map>
 
 #include "archive/names.hpp"
+#include "base/crc32c.hpp"
 #include "base/ids.hpp"
 #include "base/result.hpp"
 
@@ -52,7 +54,24 @@ std::vector<std::pair<std::string, int>> entries_of(const Descriptor& opened,
   return entries;
 }
 
+/// GPFS is slow when many hosts change one folder.
+const std::string& own_uploads_folder() {
+  static const std::string folder = [] {
+    utsname system{};
+    ::uname(&system);
+    return fmt::format("{}{:08x}/", uploads_folder, crc32c(bytes_of(std::string_view(system.nodename))));
+  }();
+  return folder;
+}
+
 }  // namespace
+
+std::optional<ObjectFile> ObjectFile::try_open(std::filesystem::path path) {
+  Descriptor file(::openat(AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC));
+  struct stat status{};
+  if (!file || ::fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
+  return ObjectFile{std::move(file), static_cast<std::uint64_t>(status.st_size), std::move(path)};
+}
 
 void ObjectFile::read(std::uint64_t offset, ByteSpan into) const {
   while (!into.empty()) {
@@ -68,19 +87,25 @@ FileTree::Upload::Upload(const FileTree& tree, std::optional<std::string> folder
     : tree_(tree), folder_(std::move(folder)) {
   const int root = tree_.root_.get();
   const std::string token = random_token(16);
-  entry_name_ = fmt::format("{}{}", uploads_folder, token);
+  entry_name_ = fmt::format("{}{}", folder_ ? own_uploads_folder() : uploads_folder, token);
   temporary_name_ = folder_ ? fmt::format("{}{}{}", *folder_, upload_prefix, token) : entry_name_;
-  check(::mkdirat(root, folder_of(entry_name_).c_str(), 0700) == 0 || errno == EEXIST, "create", tree_.path_,
-        uploads_folder);
+  const auto make = [&](const std::string& made, unsigned mode) {
+    check(::mkdirat(root, made.c_str(), mode) == 0 || errno == EEXIST, "create", tree_.path_, made);
+  };
+  const std::string target = "../../" + temporary_name_;
+  const auto link = [&] { return ::symlinkat(target.c_str(), root, entry_name_.c_str()) == 0; };
   const auto create = [&] {
     file_ = Descriptor(::openat(root, temporary_name_.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
                                 tree_.shared_mode() & 0666));
     return bool(file_);
   };
   try {
-    if (folder_) {
-      check(::symlinkat(("../" + temporary_name_).c_str(), root, entry_name_.c_str()) == 0, "create",
-            tree_.path_, entry_name_);
+    if (!folder_ || !link()) {
+      make(std::string(uploads_folder), 0700);
+      if (folder_) {
+        make(own_uploads_folder(), tree_.shared_mode());
+        check(link(), "create", tree_.path_, entry_name_);
+      }
     }
     if (!create() && folder_ && nothing_there()) {
       tree_.make_folder(*folder_);
@@ -99,7 +124,8 @@ FileTree::Upload::~Upload() { discard(); }
 
 void FileTree::Upload::discard() {
   const int root = tree_.root_.get();
-  if (folder_ && ::unlinkat(root, temporary_name_.c_str(), 0) == 0) tree_.remove_if_empty(*folder_);
+  if (folder_ && !renamed_ && ::unlinkat(root, temporary_name_.c_str(), 0) == 0)
+    tree_.remove_if_empty(*folder_);
   ::unlinkat(root, entry_name_.c_str(), 0);
 }
 
@@ -125,6 +151,7 @@ void FileTree::Upload::publish(const std::string& name) {
   const char* leaf = name.c_str() + folder_of(name).size();
   check(::renameat(tree_.root_.get(), temporary_name_.c_str(), folder.get(), leaf) == 0, "store", tree_.path_,
         name);
+  renamed_ = true;
   tree_.sync(folder, folder_of(name));
 }
 
@@ -211,20 +238,28 @@ void FileTree::remove_if_empty(std::string folder) const {
 }
 
 void FileTree::sweep_uploads(std::chrono::seconds older_than) const {
-  const Descriptor uploads = open_folder(std::string(uploads_folder));
+  sweep_uploads(std::string(uploads_folder), "../", older_than);
+}
+
+void FileTree::sweep_uploads(const std::string& folder, const std::string& up,
+                             std::chrono::seconds older_than) const {
+  const Descriptor uploads = open_folder(folder);
   if (!uploads) return;
-  for (const auto& [leaf, type] : entries_of(uploads, path_, uploads_folder)) {
+  for (const auto& [leaf, type] : entries_of(uploads, path_, folder)) {
     struct stat status{};
-    // A link whose file is gone has an age of its own.
-    if (::fstatat(uploads.get(), leaf.c_str(), &status, 0) != 0 &&
-        ::fstatat(uploads.get(), leaf.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0)
+    if (::fstatat(uploads.get(), leaf.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) continue;
+    if (S_ISDIR(status.st_mode)) {
+      sweep_uploads(folder + leaf + "/", up + "../", older_than);
       continue;
+    }
+    // A link whose file is gone has an age of its own.
+    if (struct stat file{}; ::fstatat(uploads.get(), leaf.c_str(), &file, 0) == 0) status = file;
     const auto changed = std::chrono::system_clock::from_time_t(status.st_mtime);
     if (std::chrono::system_clock::now() - changed < older_than) continue;
     std::string target(PATH_MAX, '\0');
     target.resize(
         std::max<ssize_t>(0, ::readlinkat(uploads.get(), leaf.c_str(), target.data(), target.size())));
-    const std::string name = target.starts_with("../") ? target.substr(3) : "";
+    const std::string name = target.starts_with(up) ? target.substr(up.size()) : "";
     if (is_plain_path(name) && name == fmt::format("{}{}{}", folder_of(name), upload_prefix, leaf)) {
       ::unlinkat(root_.get(), name.c_str(), 0);
       remove_if_empty(folder_of(name));

@@ -16,6 +16,8 @@ struct ObjectFile {
   std::uint64_t size = 0;
   std::filesystem::path path;  ///< For messages.
 
+  /// Empty after any failure, so that proves nothing.
+  static std::optional<ObjectFile> try_open(std::filesystem::path path);
   void read(std::uint64_t offset, ByteSpan into) const;
 };
 
@@ -52,6 +54,7 @@ class FileTree {
         entry_name_;  ///< In the folder for uploads: the file, or a symbolic link by which a sweep finds it.
     std::string temporary_name_;
     Descriptor file_;
+    bool renamed_ = false;
   };
 
   /// Empty if there is no such folder. It is never created.
@@ -83,6 +86,8 @@ class FileTree {
   /// That of the folder for uploads, which is private until the administrator opens it to a group.
   unsigned shared_mode() const;
   Descriptor make_folder(const std::string& folder) const;
+  /// `up` leads from that folder to the root.
+  void sweep_uploads(const std::string& folder, const std::string& up, std::chrono::seconds older_than) const;
   void remove_if_empty(std::string folder) const;
   void sync(const Descriptor& file, const std::string& name) const;
   void walk(const std::string& folder, const std::string& prefix, bool deep,

@@ -22,11 +22,15 @@ class DirectoryReader final : public Archive {
   std::optional<std::string> get(const std::string& name, const Patience& patience) override {
     return call(patience, &Archive::get, name);
   }
-  bool read_range(const std::string& name, const Range& range, const Patience& patience) override {
-    const auto bytes = call(patience, &Archive::get_range, name, range.offset, range.length);
-    if (!bytes) return false;
-    std::ranges::copy(bytes->span(), range.memory().begin());
-    if (patience.on_progress) patience.on_progress(range.length);
+  bool read_ranges(const std::string& name, std::span<const Range> ranges,
+                   const Patience& patience) override {
+    for (const Range& range : ranges) {
+      const auto bytes = call(patience, &Archive::get_range, name, range.offset, range.length);
+      if (!bytes) return false;
+      std::ranges::copy(bytes->span(), range.memory().begin());
+      if (patience.on_progress) patience.on_progress(range.offset + range.length - ranges.front().offset);
+      range.filled();
+    }
     return true;
   }
   std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {

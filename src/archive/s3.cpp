@@ -78,32 +78,40 @@ std::optional<Extent> extent_of(const HttpReply& reply) {
   return Extent{*first, parse_number(range.substr(range.rfind('/') + 1))};
 }
 
-/// Picks a range out of a body, which is the whole object if the server ignored the Range header.
+std::uint64_t end_of(std::span<const Range> ranges) { return ranges.back().offset + ranges.back().length; }
+
+/// Picks adjacent ranges out of a body, which is the whole object if the server ignored the Range header.
 class RangeReceiver {
  public:
-  explicit RangeReceiver(Range range) : range_(std::move(range)) {}
-  RangeReceiver(std::uint64_t offset, ByteSpan into) : range_{offset, into.size(), [into] { return into; }} {}
+  explicit RangeReceiver(std::span<const Range> ranges) : left_(ranges) {}
 
   Piece operator()(const HttpReply& reply, ByteView piece) {
     if (received_ == 0) extent_ = extent_of(reply);
     if (!extent_) return Piece::keep;
     const std::uint64_t offset = extent_->offset + received_;
     received_ += piece.size();
-    const std::uint64_t wanted = range_.offset + filled_;
-    if (filled() || offset > wanted) return Piece::enough;
-    piece = piece.subspan(std::min<std::uint64_t>(wanted - offset, piece.size()));
-    const std::size_t size = std::min(piece.size(), range_.length - filled_);
-    std::copy_n(piece.begin(), size, range_.memory().subspan(filled_).begin());
-    filled_ += size;
+    if (left_.empty() || offset > left_.front().offset + filled_) return Piece::enough;
+    piece = piece.subspan(std::min<std::uint64_t>(left_.front().offset + filled_ - offset, piece.size()));
+    while (!piece.empty() && !left_.empty()) {
+      const Range& range = left_.front();
+      const std::size_t size = std::min(piece.size(), range.length - filled_);
+      std::copy_n(piece.begin(), size, range.memory().subspan(filled_).begin());
+      piece = piece.subspan(size);
+      filled_ += size;
+      if (filled_ < range.length) break;
+      filled_ = 0;
+      left_ = left_.subspan(1);
+      range.filled();
+    }
     return Piece::taken;
   }
 
-  bool filled() const { return filled_ == range_.length; }
+  std::span<const Range> left() const { return left_; }
   std::uint64_t received() const { return received_; }
 
  private:
-  Range range_;
-  std::size_t filled_ = 0;
+  std::span<const Range> left_;
+  std::size_t filled_ = 0;  ///< Of the first that is left.
   std::optional<Extent> extent_;
   std::uint64_t received_ = 0;
 };
@@ -189,16 +197,17 @@ class S3Archive final : public Archive {
     return effort.persevere([&] { return try_get(name, effort); });
   }
 
-  bool read_range(const std::string& name, const Range& range, const Patience& patience) override {
+  bool read_ranges(const std::string& name, std::span<const Range> ranges,
+                   const Patience& patience) override {
     check_name(name);
     // HTTP cannot ask for an empty range, or one whose end overflows.
-    if (range.offset + range.length <= range.offset) {
+    if (end_of(ranges) <= ranges.back().offset) {
       const auto size = size_of(name, patience);
-      if (size) check_range(name, *size, range.offset, range.length);
+      if (size) check_range(name, *size, ranges.back().offset, ranges.back().length);
       return size.has_value();
     }
     Retrier effort(patience);
-    return effort.persevere([&] { return try_get_range(name, range, effort); });
+    return effort.persevere([&] { return ranges.empty() || try_get_ranges(name, ranges, effort); });
   }
 
   std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
@@ -287,7 +296,8 @@ class S3Archive final : public Archive {
     Retrier effort(patience);
     effort.persevere([&] {
       std::array<std::byte, 5> part{};
-      RangeReceiver receiver(7, part);
+      const Range range{7, part.size(), [&] { return ByteSpan(part); }};
+      RangeReceiver receiver({&range, 1});
       const S3Request request{.method = "GET",
                               .name = name,
                               .headers = {{"range", "bytes=7-11"}},
@@ -390,24 +400,28 @@ class S3Archive final : public Archive {
     return std::move(reply.body);
   }
 
-  /// Returns false if the object is absent.
-  bool try_get_range(const std::string& name, const Range& range, Retrier& effort) {
-    RangeReceiver receiver(range);
+  /// Returns false if the object is absent. Leaves the ranges that it has not filled.
+  bool try_get_ranges(const std::string& name, std::span<const Range>& ranges, Retrier& effort) {
+    RangeReceiver receiver(ranges);
     const S3Request request{
         .method = "GET",
         .name = name,
-        .headers = {{"range", fmt::format("bytes={}-{}", range.offset, range.offset + range.length - 1)}},
-        .receiver = std::ref(receiver)};
+        .headers = {{"range", fmt::format("bytes={}-{}", ranges.front().offset, end_of(ranges) - 1)}},
+        .receiver = [&](const HttpReply& head, ByteView piece) {
+          const Piece verdict = receiver(head, piece);
+          ranges = receiver.left();
+          return verdict;
+        }};
     const HttpReply reply = bucket_.send(request, effort);
     if (is_object(reply)) count_read(receiver.received());
-    if (receiver.filled()) return true;
+    if (ranges.empty()) return true;
     if (is_absent(reply)) return false;
     if (!is_object(reply) && reply.status != 416) bucket_.reject(request, reply);
 
     // Either the object is short or only this reply is.
     const auto size = try_size_of(name, effort);
     if (!size) return false;
-    check_range(name, *size, range.offset, range.length);
+    check_range(name, *size, ranges.back().offset, ranges.back().length);
     fail(Errc::unavailable, "the archive did not send the range of {} that was asked for", name);
   }
 
@@ -417,7 +431,8 @@ class S3Archive final : public Archive {
 
     // A reply to HEAD has no body to say what is missing or wrong, so ask for a byte.
     std::byte first_byte{};
-    RangeReceiver receiver(0, {&first_byte, 1});
+    const Range range{0, 1, [&] { return ByteSpan(&first_byte, 1); }};
+    RangeReceiver receiver({&range, 1});
     const S3Request request{
         .method = "GET", .name = name, .headers = {{"range", "bytes=0-0"}}, .receiver = std::ref(receiver)};
     const HttpReply reply = bucket_.send(request, effort);

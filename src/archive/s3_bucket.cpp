@@ -67,11 +67,14 @@ S3Bucket::S3Bucket(const ArchiveConfig& config)
       http_(settings_->ca_file, settings_->loopback) {}
 
 HttpReply S3Bucket::send(const S3Request& request, Retrier& effort) {
+  Throttle& throttle = request.method == "GET" || request.method == "HEAD" ? reads_ : writes_;
   // The region, the keys and the time may each need one correction.
   for (int corrections = 0;; ++corrections) {
+    const Instant turn = throttle.await_turn(after(until(effort.stalls_at(0)) / 4), effort.stop());
     const auto used = settings();
     const std::chrono::seconds lead = server_lead_;
     HttpReply reply = send_with(*used, lead, request, effort);
+    throttle.answered(turn, reply.status == 503 || reply.status == 429);
     if (corrections == 3 || !(correct_time(lead, reply) || correct(*used, reply))) return reply;
   }
 }

@@ -3,6 +3,7 @@
 
 #include "archive/http.hpp"
 #include "archive/s3_settings.hpp"
+#include "archive/throttle.hpp"
 
 namespace cairn::archive {
 
@@ -44,6 +45,9 @@ class S3Bucket {
   std::shared_ptr<const S3Settings> settings_;
   const std::string prefix_;
   std::atomic<std::chrono::seconds> server_lead_{0s};  ///< Of its clock over this host's.
+  // S3 limits them apart.
+  Throttle reads_;
+  Throttle writes_;
   HttpClient http_;
 };
 

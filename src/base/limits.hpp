@@ -32,7 +32,7 @@ constexpr std::size_t min_node_capacity_bytes = 1 * MiB;
 constexpr std::size_t frame_bytes = 256 * KiB;     ///< Before compression.
 constexpr std::size_t wide_frame_bytes = 2 * MiB;  ///< The same, for variables that are coded together.
 constexpr std::size_t segment_bytes = 8 * MiB;
-constexpr std::size_t pack_bytes = 64 * MiB;  ///< One object in the archive.
+constexpr std::size_t pack_bytes = 520 * MiB;  ///< One object in the archive.
 constexpr std::uint32_t data_shards = 14;
 constexpr std::uint32_t parity_shards = 2;
 

@@ -226,6 +226,7 @@ class Work : public std::enable_shared_from_this<Work> {
       tiers.segment(number).archived = false;
       return {};
     }
+    if (task.stage == Stage::look) return TaskResult{};
     if (task.stage == Stage::find) {
       TaskResult result;
       for (const auto& [txn, packs] : tiers.archived()) {

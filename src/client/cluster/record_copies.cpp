@@ -81,7 +81,7 @@ commit::Unlogged find_unlogged(archive::Archive& archive, const commit::Settled&
   std::vector<std::optional<commit::Record>> copies(txns.size());
   side_by_side(txns.size(),
                [&](std::size_t item) { copies[item] = read_copy(archive, txns[item], patience); });
-  commit::Unlogged found;
+  commit::Unlogged found{.log_has_its_end = !end_in_doubt};
   for (std::size_t item = 0; item < txns.size(); ++item) {
     if (copies[item]) {
       found.records.push_back(std::move(*copies[item]));

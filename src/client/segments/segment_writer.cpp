@@ -1,15 +1,8 @@
 #include "client/segments/segment_writer.hpp"
 
-#include "format/pack_numbers.hpp"
 #include "format/shard.hpp"
 
 namespace cairn::client {
-namespace {
-
-constexpr std::size_t pack_target_bytes = 32 * MiB;
-static_assert(pack_target_bytes + limits::segment_bytes <= limits::pack_bytes);
-
-}  // namespace
 
 SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
     : memory_(memory),
@@ -18,6 +11,7 @@ SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
       sender_(std::make_shared<ShardSender>(links,
                                             ShardSender::Limits{setup_.patience.timeout, setup_.room_wait},
                                             setup_.gauge, setup_.failed)),
+      cutter_{setup_.ranks, links.size()},
       id_{{setup_.txn, setup_.rank, setup_.nonce, format::pack_number(setup_.rank, 0)}} {
   require(setup_.nonce != 0, "a writer of segments has been given a nonce");
 }
@@ -58,11 +52,7 @@ format::SegmentRef SegmentWriter::seal() {
   sender_->send(segment, std::move(*open_).cut(segment), std::move(piece_));
   open_.reset();
 
-  id_.offset += length;
-  if (id_.offset >= pack_target_bytes) {
-    id_.pack.number = format::pack_number(setup_.rank, format::ordinal_of(id_.pack) + 1);
-    id_.offset = 0;
-  }
+  id_ = cutter_.next(id_, length, totals_.stored_bytes);
   return segment;
 }
 

@@ -3,6 +3,7 @@
 
 #include "client/segments/placement.hpp"
 #include "client/segments/shard_sender.hpp"
+#include "format/pack_numbers.hpp"
 #include "format/segment_builder.hpp"
 
 namespace cairn::client {
@@ -23,6 +24,7 @@ class SegmentWriter {
     std::function<void()> failed;  ///< Called on a network thread when a segment cannot be stored.
     /// Picks the first placement group. Keeping it from version to version keeps the connections too.
     std::uint64_t spread = random_u64() >> 1;
+    std::uint32_t ranks = 1;
   };
 
   SegmentWriter(Links& links, MemoryPool& memory, Setup setup);
@@ -51,6 +53,7 @@ class SegmentWriter {
   Placer placer_;
   const std::shared_ptr<ShardSender> sender_;
 
+  const format::PackCutter cutter_;
   format::SegmentId id_;
   MemoryPool::Piece piece_;
   std::optional<format::SegmentBuilder> open_;

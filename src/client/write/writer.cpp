@@ -391,7 +391,8 @@ void Writer::run() {
                             [this](std::uint64_t wanted) { await_room(wanted); },
                             gauge_,
                             [stop = stop_] { stop.request_stop(); },
-                            (std::hash<std::string>()(me_.job) >> 1) + me_.rank});
+                            (std::hash<std::string>()(me_.job) >> 1) + me_.rank,
+                            me_.ranks});
     try {
       write(segments, reading);
     } catch (...) {

@@ -70,6 +70,8 @@ class Spread {
   /// all have succeeded.
   bool advance(TaskScheduler& board, Millis now, Millis rest = 0ms);
   void release();
+  /// How many portions can run at once.
+  std::size_t lanes() const { return lanes_.size(); }
   bool all_started() const { return dealt_ == portions_; }
   /// Whether three quarters of the last portions have succeeded.
   bool mostly_done() const { return (portions_ - done_) * std::size_t{4} <= lanes_.size(); }

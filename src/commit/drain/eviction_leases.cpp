@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "commit/core/look_portions.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/room/archive_loss.hpp"
 
@@ -10,6 +11,8 @@ namespace {
 
 // While nodes go on asking, a look holds for this many times as long as it took, so writers seldom wait.
 constexpr int life_in_looks = 10;
+// Many nodes end a large look quickly, but it costs the archive no less.
+constexpr std::uint64_t packs_per_ms_of_life = 10;
 constexpr Millis shortest_life = 250ms;
 constexpr Millis longest_life = 30s;
 // It serves only the evictions that it was made for: after this long with no question, the next need a new
@@ -118,32 +121,37 @@ EvictionLeases::Lease EvictionLeases::ask(TxnId txn) {
 
 void EvictionLeases::start_looks() {
   for (auto& [subject, look] : looks_) {
-    if (look.tries || look.asked < look.renew_at) continue;
+    if (!look.parts.empty() || look.asked < look.renew_at) continue;
     look.began = look.answered = state_.now;
     look.trouble = {};
-    look.tries = Tries{};
+    look.parts.resize(look_parts(state_.ledger.at(subject.first), state_.roster.up_nodes().size()));
     try_if_due(subject, look);
   }
 }
 
 void EvictionLeases::try_if_due(const Subject& subject, Look& look) {
-  Tries& tries = *look.tries;
   const Millis rest = look.stuck ? stuck_retry : timing::task_retry;
-  const bool due = tries.running.empty()
-                       ? tries.count == 0 || state_.now - tries.last_began >= rest
-                       : tries.running.size() < most_side_by_side &&
-                             state_.now - std::max(tries.last_began, look.answered) >= second_try_after;
-  if (!due) return;
-  const Record& record = state_.ledger.at(subject.first);
-  tries.add(state_, {{.root = record.root, .stretch = {0, stretches_in(record)}},
-                     subject.second ? CheckTask::Scope::look : CheckTask::Scope::own_look});
+  const auto parts = static_cast<std::uint32_t>(look.parts.size());
+  for (std::uint32_t part = 0; part < parts; ++part) {
+    Tries& tries = look.parts[part];
+    const bool due = tries.running.empty()
+                         ? tries.count == 0 || state_.now - tries.last_began >= rest
+                         : tries.running.size() < most_side_by_side &&
+                               state_.now - std::max(tries.last_began, look.answered) >= second_try_after;
+    if (tries.findings || !due) continue;
+    // The parts add up only if all are of the same archive, so a node with an older copy must fail.
+    tries.add(state_, {.portion = look_portion(state_.ledger.at(subject.first), part, parts),
+                       .scope = subject.second ? CheckTask::Scope::look : CheckTask::Scope::own_look,
+                       .log_end = parts > 1 ? state_.ledger.cluster().log_position : 0});
+  }
 }
 
 void EvictionLeases::hear(const std::set<TxnId>& answered) {
   for (const TxnId txn : answered) {
     for (auto entry = looks_.lower_bound({txn, false}); entry != looks_.upper_bound({txn, true}); ++entry) {
       Look& look = entry->second;
-      if (look.tries && look.tries->count <= most_tries) look.answered = state_.now;
+      const auto hopeful = [](const Tries& part) { return part.findings || part.count <= most_tries; };
+      if (std::ranges::all_of(look.parts, hopeful)) look.answered = state_.now;
     }
   }
 }
@@ -153,40 +161,56 @@ void EvictionLeases::collect(bool may_record) {
     const auto& [subject, look] = entry;
     const Record& record = state_.ledger.at(subject.first);
     return record.loss != look.loss || !is_watched(state_.ledger, record) ||
-           state_.now > look.asked + (look.tries ? wanted_for : longest_pause);
+           state_.now > look.asked + (look.parts.empty() ? longest_pause : wanted_for);
   });
   std::erase_if(heirs_, [this](const auto& entry) { return state_.now > entry.second.asked + wanted_for; });
   for (auto& [subject, look] : looks_) {
-    if (look.tries) collect(subject, look, may_record);
+    if (!look.parts.empty()) collect(subject, look, may_record);
   }
 }
 
 void EvictionLeases::collect(const Subject& subject, Look& look, bool may_record) {
-  while (auto result = look.tries->take_result()) {
-    look.trouble = result->status;
-    if (!look.trouble.ok()) continue;
-    look.findings = std::move(result->packs);
-    look.tries->running.clear();
+  for (Tries& part : look.parts) {
+    while (auto result = part.take_result()) {
+      if (!result->status.ok()) {
+        look.trouble = result->status;
+        look.began = state_.now;
+        continue;
+      }
+      part.findings = std::move(result->packs);
+      part.ended = look.answered = state_.now;
+      part.running.clear();
+    }
   }
-  if (!look.findings) {
+  const auto has_ended = [](const Tries& part) { return part.findings.has_value(); };
+  // What was seen before a long silence may have gone since.
+  const auto is_stale = [&](const Tries& part) { return part.ended < look.last_silent; };
+  if (std::ranges::all_of(look.parts, has_ended) && std::ranges::any_of(look.parts, is_stale))
+    look.parts = std::vector<Tries>(look.parts.size());
+  if (!std::ranges::all_of(look.parts, has_ended)) {
     const bool silent = state_.now - look.answered > stuck_after;
     look.stuck |= silent;
+    if (silent) look.last_silent = state_.now;
     // The time that it has lost must not lengthen its life.
-    if (silent || !look.trouble.ok()) look.began = state_.now;
+    const auto rests = [](const Tries& part) { return part.running.empty(); };
+    if (silent || std::ranges::all_of(look.parts, rests)) look.began = state_.now;
     return try_if_due(subject, look);
   }
-  if (!look.findings->lacking.empty()) {
+  PackFindings findings;
+  for (const Tries& part : look.parts) findings.add(part.findings.value());
+  if (!findings.lacking.empty()) {
     if (!may_record) return;
-    record_findings(state_, subject.first, *look.findings, false);
+    record_findings(state_, subject.first, findings, false);
     look.loss = state_.ledger.at(subject.first).loss;
   }
-  const Millis life = std::clamp(life_in_looks * (state_.now - look.began), shortest_life, longest_life);
+  const Millis by_size(packs_of(state_.ledger.at(subject.first)) / packs_per_ms_of_life);
+  const Millis life =
+      std::clamp(std::max(life_in_looks * (state_.now - look.began), by_size), shortest_life, longest_life);
   look.asked = state_.now;
   look.good_until = state_.now + life;
   look.renew_at = state_.now + life / 2;
   look.stuck = false;
-  look.tries.reset();
-  look.findings.reset();
+  look.parts.clear();
 }
 
 void EvictionLeases::describe(Health& health) const {

@@ -29,12 +29,14 @@ class EvictionLeases {
   void describe(Health& health) const;
 
  private:
-  /// Runs of one task, each on another node.
+  /// Runs of one part of a look, each on another node.
   struct Tries {
     std::vector<TaskScheduler::Handle> running;
     std::optional<NodeId> last_node;
     Millis last_began{0};
     unsigned count = 0;
+    std::optional<PackFindings> findings;  ///< Until they are recorded.
+    Millis ended{0};
 
     void add(CoordinatorState& state, const CheckTask& task);
     /// Of one that has ended.
@@ -42,13 +44,13 @@ class EvictionLeases {
   };
   struct Look {
     std::optional<ArchiveLoss> loss;  ///< The version's. The look counts only until that changes.
-    std::optional<Tries> tries;       ///< While it is under way.
+    std::vector<Tries> parts;         ///< While it is under way.
     Status trouble;
-    bool stuck = false;                    ///< Until it ends.
-    std::optional<PackFindings> findings;  ///< Until they are recorded.
+    bool stuck = false;  ///< Until it ends.
     Millis asked{0};
     Millis began{0};
     Millis answered{0};
+    Millis last_silent{0};
     Millis good_until{0};
     Millis renew_at{0};
   };

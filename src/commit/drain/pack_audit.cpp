@@ -3,6 +3,7 @@
 #include <ranges>
 
 #include "archive/archive.hpp"
+#include "commit/core/look_portions.hpp"
 #include "commit/room/archive_loss.hpp"
 
 namespace cairn::commit {
@@ -19,7 +20,6 @@ constexpr Millis rest_per_request = 10ms;
 constexpr std::size_t runs_per_round = 16;
 constexpr std::size_t versions_per_round = 16;
 constexpr std::uint64_t packs_per_sample = 1024;
-constexpr std::uint64_t usual_pack_bytes = 32 * MiB;
 constexpr std::size_t most_suspects = 16;
 // A node that is down holds up a mend's verdict, and each try looks for every pack.
 constexpr Millis mend_rest_with_node_down = 5s;
@@ -29,11 +29,6 @@ constexpr Millis request_life = 1h;
 constexpr Millis kept_period = 1s;
 
 bool is_persisted(const Record& record) { return record.state == State::persisted; }
-
-// About. Each rank ends with a pack that is not full.
-std::uint64_t packs_of(const Record& record) {
-  return std::max(record.totals.bytes, record.totals.stored_bytes) / usual_pack_bytes + record.ranks;
-}
 
 std::uint64_t samples_in(const Record& record) { return 1 + packs_of(record) / packs_per_sample; }
 
@@ -164,11 +159,20 @@ void PackAudit::start(const Record& record, CheckTask task) {
       task.mends || task.reads ? std::min(nodes, packs_of(record)) : std::min(nodes, samples_in(record));
   const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
                                           record.base ? record.totals.bytes / limits::segment_bytes : 0);
-  Spread spread(record.root, sample ? 0 : segments, sample ? 1 : parts, [=](const Portion& portion) {
+  // With nothing to read or mend, a large version needs only a look, which can go by listings.
+  const std::uint32_t lookers = look_parts(record, nodes);
+  const bool looks =
+      task.scope == Scope::whole && !task.mends && !task.reads && task.suspects.empty() && lookers > 1;
+  const auto make = [=, &ledger = state_.ledger, txn = record.txn](const Portion& portion) {
     CheckTask part = task;
     part.portion = sample ? slice : portion;
-    return part;
-  });
+    if (!looks) return part;
+    return CheckTask{.portion = look_portion(ledger.at(txn), portion.part, portion.parts),
+                     .scope = Scope::look,
+                     .log_end = ledger.cluster().log_position};
+  };
+  Spread spread = sample || looks ? Spread(record.root, 0, looks ? lookers : 1, make)
+                                  : Spread(record.root, segments, parts, make);
   running_.erase(record.txn);
   running_.emplace(record.txn, Check{task.scope, task.mends, std::move(spread)})
       .first->second.spread.advance(state_.tasks, state_.now);

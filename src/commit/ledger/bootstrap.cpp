@@ -144,6 +144,7 @@ namespace {
 
 constexpr std::size_t adopted_per_entry = 16'384;
 constexpr std::size_t most_named = 16;
+constexpr std::size_t most_lost_drains = 1024;
 
 bool has_adopted(const Remains& remains, Incarnation incarnation, TxnId txn) {
   const auto found = remains.adopted.find(incarnation);
@@ -254,6 +255,20 @@ std::string describe_left_behind(const Ledger& ledger, const Remains& remains,
         some_of(folders));
   }
   return fmt::format("{}", fmt::join(parts, "; "));
+}
+
+// A catalog logs each of its versions before that counts as persisted. Only a log that is known from its
+// start to its end proves that one never was, and only for the catalog that wrote that end.
+std::set<TxnId> find_lost_drains(const Ledger& ledger, const Remains& remains) {
+  std::set<TxnId> lost;
+  if (remains.gap || !remains.unlogged.log_has_its_end || remains.last_incarnation == 0) return lost;
+  for (const TxnId txn : remains.unlogged.nameless) {
+    if (incarnation_of(txn) == remains.last_incarnation && ledger.find(txn) == nullptr) lost.insert(txn);
+  }
+  for (const auto& [txn, record] : ledger.records()) {
+    if (record.base && record.state != State::lost && lost.contains(record.base->txn)) return {};
+  }
+  return lost.size() <= most_lost_drains ? lost : std::set<TxnId>();
 }
 
 }  // namespace
@@ -397,7 +412,8 @@ void found(Ledger& ledger, const Remains& remains, const Membership& members) {
                             .gap_in_doubt = !gap.empty(),
                             .left_behind = describe_left_behind(ledger, remains, given_up, ruled),
                             .log_lacks_records = log_lacks_records(ledger, remains),
-                            .ancestors = remains.ancestors});
+                            .ancestors = remains.ancestors,
+                            .lost_drains = find_lost_drains(ledger, remains)});
   ledger.save(Survivors{});
 }
 

@@ -7,8 +7,9 @@ namespace cairn::commit {
 
 /// The archive's folders of packs that the log does not account for.
 struct Unlogged {
-  std::vector<Record> records;  ///< From their copies.
-  std::vector<TxnId> nameless;  ///< These have none.
+  std::vector<Record> records;   ///< From their copies.
+  std::vector<TxnId> nameless;   ///< These have none.
+  bool log_has_its_end = false;  ///< Its heads say so.
 };
 
 /// The versions of which the copy of a record could tell nothing new.

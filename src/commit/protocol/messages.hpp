@@ -231,7 +231,7 @@ struct CheckTask {
     whole,
     borrowed,
     sample,    ///< Also the suspects, and one pack of each version that it borrows from.
-    look,      ///< Before an eviction. One node takes all stretches.
+    look,      ///< Before an eviction or a prune. Its portion is one of look_portion.
     own_look,  ///< The same, but nothing that it borrows.
   };
 
@@ -240,6 +240,7 @@ struct CheckTask {
   bool mends = false;                 ///< It uploads those that are lacking, if the buffer has them.
   bool reads = false;                 ///< It checks their checksums, and not only their sizes.
   std::set<format::PackId> suspects;  ///< These are read in any case.
+  std::uint64_t log_end = 0;          ///< See SweepTask.
 
   bool is_look() const { return scope == Scope::look || scope == Scope::own_look; }
 };
@@ -260,10 +261,12 @@ struct PackFindings {
 
 /// Deletes a portion of a pruned version's packs from the archive. The stage `find` only lists the
 /// transactions that have packs there, and `strays` deletes the packs that are listed under those that have
-/// `ended`. These two have no portion.
+/// `ended`. These two have no portion. The stage `look` deletes nothing, and its portion is the fallback's.
 struct SweepTask {
-  enum class Stage : std::uint8_t { data, index, find, strays };
+  enum class Stage : std::uint8_t { data, index, find, strays, look };
   static constexpr std::size_t most_kept = 100'000;  ///< So many fit in a message.
+  /// S3 counts each deleted name against a partition's 3,500 writes a second.
+  static constexpr std::uint32_t cluster_names_per_s = 3000;
 
   Portion portion;
   Stage stage = Stage::data;
@@ -276,6 +279,8 @@ struct SweepTask {
   std::uint64_t log_end = 0;
   std::optional<Record> fallback;
   bool too_many_kept = false;  ///< Over `most_kept`. The task then names nothing, and is refused.
+  bool fallback_seen = false;  ///< A look has just found all of it, so the node needs only a sample.
+  std::uint32_t names_per_s = cluster_names_per_s;  ///< Its share of that pace.
 };
 
 using TaskId = std::uint64_t;

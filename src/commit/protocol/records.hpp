@@ -227,6 +227,8 @@ struct ClusterRecord {
   std::set<Fence> last_fences;  ///< The log's next entry repeats them.
   bool archive_behind = false;  ///< It was found to be an older copy, and no read or append has worked since.
   std::optional<Ancestors> ancestors;  ///< Up to 0.4.0 there were none. An audit then finds them.
+  /// These had packs in the archive at its founding, and the whole log of their catalog did not have them.
+  std::set<TxnId> lost_drains;
 };
 
 constexpr std::string_view superseded_message =

@@ -22,6 +22,17 @@ Patch ended_with(const Ledger& ledger, TxnId txn) {
   return {};
 }
 
+// A lost drain's run is not known, so its packs wait for the sweep of any version that was written after the
+// recovery. A node that is away may have a note of it, by which another recovery would bring it back.
+const Record* sweep_after_lost_drain(const CoordinatorState& state, TxnId lost) {
+  if (!state.ledger.cluster().lost_drains.contains(lost) || !state.roster.map().down_nodes().empty())
+    return nullptr;
+  for (const auto& [txn, record] : state.ledger.records()) {
+    if (record.swept && incarnation_of(txn) > incarnation_of(lost)) return &record;
+  }
+  return nullptr;
+}
+
 }  // namespace
 
 void StrayPlan::advance() {
@@ -47,6 +58,7 @@ void StrayPlan::describe(Health& health) const {
 
 void StrayPlan::start(SweepTask task) {
   reads_ += std::ssize(task.ended) + std::ssize(task.kept);
+  task.names_per_s = stray_names_per_s;
   task_ = state_.tasks.start(std::move(task));
   if (!task_) rest_ = shortest_rest;
 }
@@ -83,8 +95,13 @@ void StrayPlan::visit_found() {
           record.version > state_.ledger.run(record.run).unknown_base)
         task.ended.push_back(txn);
     }
+    const Record* later = sweep_after_lost_drain(state_, found_[next_]);
+    if (later != nullptr) {
+      visited_[next_] = true;
+      task.ended = {found_[next_]};
+    }
     if (task.ended.empty()) continue;
-    const std::string& run = state_.ledger.at(task.ended.front()).run;
+    const std::string& run = later != nullptr ? later->run : state_.ledger.at(task.ended.front()).run;
     if (holds_back_deleting(state_.ledger, run)) continue;
     set_conditions(task, state_.ledger, run);
     return start(std::move(task));

@@ -1,7 +1,9 @@
 #include "commit/prune/sweep_plan.hpp"
 
+#include "commit/core/look_portions.hpp"
 #include "commit/room/archive_loss.hpp"
 #include "commit/versions/loss.hpp"
+#include "format/slot_table.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -10,6 +12,8 @@ constexpr std::size_t most_running = 4;
 // Those that keep failing give their places to others, up to this many in all. Beyond that, they take turns.
 constexpr std::size_t most_tried = 32;
 constexpr Millis failing_turn = 2s;
+// Long enough to delete a version of 40 TB. Each node goes on sampling meanwhile.
+constexpr Millis look_counts_for = 60s;
 
 }  // namespace
 
@@ -61,13 +65,19 @@ bool holds_back_deleting(const Ledger& ledger, const std::string& run) {
 void SweepPlan::start(const Record& record, Sweep& sweep) {
   const bool data = sweep.stage == SweepTask::Stage::data;
   // Each try names the kept versions anew, since one of them may have been swept meanwhile.
-  const auto make = [&ledger = state_.ledger, &record, stage = sweep.stage, data](const Portion& portion) {
-    SweepTask task{portion, stage, record.run};
+  const auto make = [this, &ledger = state_.ledger, &record, &sweep, data](const Portion& portion) {
+    SweepTask task{portion, sweep.stage, record.run};
     if (data) {
       task.kept = patch_of(ledger, record).kept;
       task.spared_up_to = ledger.run(record.run).unknown_base;
     }
     set_conditions(task, ledger, record.run);
+    task.fallback_seen = task.fallback && has_seen(sweep.look, *task.fallback);
+    std::size_t tasks = 0;
+    for (const auto& [txn, other] : running_) {
+      if (&other == &sweep || !other.failing_since) tasks += other.spread->lanes();
+    }
+    task.names_per_s = std::max<std::size_t>(1, (SweepTask::cluster_names_per_s - stray_names_per_s) / tasks);
     return task;
   };
   if (data) {
@@ -75,6 +85,41 @@ void SweepPlan::start(const Record& record, Sweep& sweep) {
   } else {
     sweep.spread.emplace(record.root, 0, 1, make);
   }
+}
+
+Status SweepPlan::Sweep::trouble() const {
+  return look.spread && !look.spread->trouble().ok() ? look.spread->trouble() : spread->trouble();
+}
+
+bool SweepPlan::has_seen(const Look& look, const Record& fallback) const {
+  return look.txn == fallback.txn && state_.now < look.good_until;
+}
+
+bool SweepPlan::advance_look(const Record& pruned, Look& look) {
+  const Ledger& ledger = state_.ledger;
+  const Record* fallback = fallback_of(ledger, pruned.run);
+  // A look may never end once its version is pruned, and its first parts would be stale if it did.
+  if (look.spread && !look.spread->trouble().ok() &&
+      (fallback == nullptr || fallback->txn != look.txn || state_.now - look.began > look_counts_for))
+    look = {};
+  if (!look.spread) {
+    if (fallback == nullptr || has_seen(look, *fallback)) return true;
+    const std::uint32_t parts = look_parts(*fallback, state_.roster.up_nodes().size());
+    // A few tasks can each look at a small version.
+    if (parts == 1 && segments_of(pruned) <= format::small_table_segments) return true;
+    look = {.txn = fallback->txn, .began = state_.now};
+    look.spread.emplace(fallback->root, 0, parts, [&ledger, record = *fallback](const Portion& portion) {
+      return SweepTask{.portion = look_portion(record, portion.part, portion.parts),
+                       .stage = SweepTask::Stage::look,
+                       .log_end = ledger.cluster().log_position,
+                       .fallback = record};
+    });
+  }
+  if (!look.spread->advance(state_.tasks, state_.now)) return false;
+  look.spread.reset();
+  look.good_until = state_.now + look_counts_for;
+  // If another version has become the fallback, these tasks look for themselves, so a quick run starves none.
+  return true;
 }
 
 void SweepPlan::start_more() {
@@ -99,9 +144,10 @@ void SweepPlan::advance() {
   for (auto entry = running_.begin(); entry != running_.end();) {
     auto& [txn, sweep] = *entry;
     const bool held = holds_back_deleting(state_.ledger, state_.ledger.at(txn).run);
-    if (held || !sweep.spread->advance(state_.tasks, state_.now)) {
-      if (!sweep.failing_since && (held || !sweep.spread->trouble().ok())) sweep.failing_since = state_.now;
-      if (!held && sweep.spread->trouble().ok()) sweep.failing_since.reset();
+    if (held || !advance_look(state_.ledger.at(txn), sweep.look) ||
+        !sweep.spread->advance(state_.tasks, state_.now)) {
+      if (!sweep.failing_since && (held || !sweep.trouble().ok())) sweep.failing_since = state_.now;
+      if (!held && sweep.trouble().ok()) sweep.failing_since.reset();
       const bool gives_way =
           others_wait && sweep.failing_since && state_.now - *sweep.failing_since >= failing_turn;
       entry = gives_way ? running_.erase(entry) : std::next(entry);
@@ -122,7 +168,7 @@ void SweepPlan::describe(Health& health) const {
       health.problems.push_back(
           fmt::format("{} is pruned, but its bytes stay while the archive has no whole version of that run",
                       name_of(state_.ledger.at(txn))));
-    } else if (const Status trouble = sweep.spread->trouble(); !trouble.ok()) {
+    } else if (const Status trouble = sweep.trouble(); !trouble.ok()) {
       health.problems.push_back(fmt::format("{} is pruned, but its bytes cannot be freed: {}",
                                             name_of(state_.ledger.at(txn)), trouble.message));
     }

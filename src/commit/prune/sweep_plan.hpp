@@ -21,6 +21,9 @@ void set_conditions(SweepTask& task, const Ledger& ledger, const std::string& ru
 /// Whether the archive is known to have no whole version of the run, so that its pruned ones must stay.
 bool holds_back_deleting(const Ledger& ledger, const std::string& run);
 
+/// The part of the cluster's pace that is left to the search for strays.
+constexpr std::uint32_t stray_names_per_s = 500;
+
 class SweepPlan {
  public:
   explicit SweepPlan(CoordinatorState& state) : state_(state) {}
@@ -29,14 +32,27 @@ class SweepPlan {
   void describe(Health& health) const;
 
  private:
+  /// For a run's fallback. It serves all of a sweep's tasks, which would otherwise each make their own.
+  struct Look {
+    TxnId txn = TxnId::none;
+    std::optional<Spread> spread;  ///< While it is under way.
+    Millis began{0};
+    Millis good_until{0};
+  };
   struct Sweep {
     SweepTask::Stage stage = SweepTask::Stage::data;
     std::optional<Spread> spread;
     std::optional<Millis> failing_since;
+    Look look;
+
+    Status trouble() const;
   };
 
   void start_more();
   void start(const Record& record, Sweep& sweep);
+  bool has_seen(const Look& look, const Record& fallback) const;
+  /// Returns whether the sweep may start tasks.
+  bool advance_look(const Record& pruned, Look& look);
 
   CoordinatorState& state_;
   std::map<TxnId, Sweep> running_;

@@ -1,11 +1,12 @@
 #include "node/tasks/pack_check.hpp"
 
+#include <random>
 #include <ranges>
 #include <unordered_map>
 
 #include "archive/names.hpp"
 #include "client/segments/open_index.hpp"
-#include "commit/core/task_scheduler.hpp"
+#include "commit/core/look_portions.hpp"
 #include "format/entry.hpp"
 #include "format/frame.hpp"
 #include "format/slot_table.hpp"
@@ -21,6 +22,10 @@ constexpr Millis listing_patience_per_pack = 2ms;
 constexpr Millis least_listing_patience = 2s;
 // One look serves many portions of a sweep, which spends about a twentieth of its time on looking.
 constexpr int whole_lasts_looks = 20;
+// A sweep's sample is the root's pack and a few of one short stretch.
+constexpr std::uint64_t sampled_stretch_segments = 4096;
+constexpr std::size_t packs_per_sampled = 16;
+constexpr std::size_t most_sampled = 8;
 
 using commit::Pack;
 using Packs = std::map<format::PackId, Pack>;
@@ -71,11 +76,12 @@ class PackChecker::Work {
     return findings_;
   }
 
-  /// Goes through the whole table, in as many stretches as the task's portion is one of.
+  /// For a task whose portion is a look's.
   commit::PackFindings look_for_all(bool borrowed) {
     std::set<TxnId> owners;
-    format::Stretch& stretch = task_.portion.stretch;
-    for (; stretch.number < stretch.count && (borrowed || owners.empty()); ++stretch.number) {
+    for (const commit::Portion& step : commit::steps_of_look(task_.portion)) {
+      if (!borrowed && !owners.empty()) break;
+      task_.portion = step;
       Packs needed;
       if (!succeeds([&] { needed = list_needed(borrowed); })) return index_is_lost();
       std::erase_if(needed, [&](const auto& pack) { return owners.contains(pack.first.txn); });
@@ -86,6 +92,18 @@ class PackChecker::Work {
       }
     }
     return findings_;
+  }
+
+  bool finds_sample() {
+    Packs needed;
+    if (!succeeds([&] { needed = list_needed(); })) return false;
+    const format::SegmentRef& root = task_.portion.root.segment;
+    Packs sample{{root.id.pack, {root}}};
+    std::erase_if(needed, [](const auto& pack) { return pack.first.rank == format::index_rank; });
+    std::ranges::sample(needed, std::inserter(sample, sample.end()),
+                        std::clamp<std::size_t>(needed.size() / packs_per_sampled, 1, most_sampled),
+                        std::mt19937_64(random_u64()));
+    return find_lacking(sample).empty();
   }
 
  private:
@@ -292,7 +310,7 @@ std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& 
   jobs.reserve(records.size());
   for (const commit::Record& record : records) {
     const auto look = [&] {
-      const commit::CheckTask task{{.root = record.root, .stretch = {0, commit::stretches_in(record)}}};
+      const commit::CheckTask task{commit::look_portion(record)};
       const bool found = Work(*this, own_requests_, task, stop).look_for_all(!record.loss).lacking.empty();
       const std::lock_guard lock(mutex_);
       if (!found) unwhole.push_back(record.txn);
@@ -303,16 +321,34 @@ std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& 
   return unwhole;
 }
 
-void PackChecker::demand_whole(const commit::Record& record, const std::stop_token& stop) {
+void PackChecker::demand(const commit::Record& record, const std::function<bool()>& finds) const {
+  auto found = attempt(finds);
+  if ((found.ok() || !archive::in_cold_storage(found.failure())) && !found.value())
+    fail(Errc::unavailable, "the archive of node {} lacks a pack of {}", node_.self, commit::name_of(record));
+}
+
+void PackChecker::demand_fallback(const commit::SweepTask& task, const std::stop_token& stop) {
+  if (!task.fallback) return;
+  const commit::Record& record = *task.fallback;
+  const auto finds_all = [&](const commit::Portion& portion) {
+    return Work(*this, own_requests_, {portion}, stop).look_for_all(true).lacking.empty();
+  };
+  if (task.stage == commit::SweepTask::Stage::look)
+    return demand(record, [&] { return finds_all(task.portion); });
+
+  Lru<TxnId, Instant>& found = task.fallback_seen ? found_sample_ : found_whole_;
   std::unique_lock lock(mutex_);
-  if (const auto until = found_whole_.find(record.txn); until && Clock::now() < *until) return;
+  if (const auto until = found.find(record.txn); until && Clock::now() < *until) return;
   lock.unlock();
   const Instant began = Clock::now();
-  auto unwhole = attempt([&] { return find_unwhole({record}, stop); });
-  if ((unwhole.ok() || !archive::in_cold_storage(unwhole.failure())) && !unwhole.value().empty())
-    fail(Errc::unavailable, "the archive of node {} lacks a pack of {}", node_.self, commit::name_of(record));
+  demand(record, [&] {
+    if (!task.fallback_seen) return finds_all(commit::look_portion(record));
+    const auto count = static_cast<std::uint32_t>(1 + commit::segments_of(record) / sampled_stretch_segments);
+    const format::Stretch stretch{static_cast<std::uint32_t>(random_u64() % count), count};
+    return Work(*this, own_requests_, {{.root = record.root, .stretch = stretch}}, stop).finds_sample();
+  });
   lock.lock();
-  found_whole_.insert(record.txn, Clock::now() + (Clock::now() - began) * whole_lasts_looks, 1);
+  found.insert(record.txn, Clock::now() + (Clock::now() - began) * whole_lasts_looks, 1);
 }
 
 }  // namespace cairn::node

@@ -17,13 +17,16 @@ class PackChecker {
   /// Those of the versions of which this node's own archive lacks a pack. If one has a recorded loss, only
   /// its own packs count. Throws as `check` does.
   std::vector<TxnId> find_unwhole(const std::vector<commit::Record>& records, const std::stop_token& stop);
-  /// Throws Unavailable unless this node's archive has all of that version, or had a moment ago.
-  void demand_whole(const commit::Record& record, const std::stop_token& stop);
+  /// Throws Unavailable unless this node's archive has as much of the task's fallback as the task must see,
+  /// or had a moment ago.
+  void demand_fallback(const commit::SweepTask& task, const std::stop_token& stop);
   /// Apart from the node's, whose counters then show only what clients read.
   archive::Archive& archive() { return *archive_; }
 
  private:
   class Work;
+
+  void demand(const commit::Record& record, const std::function<bool()>& finds) const;
 
   Resources& node_;
   Uploads& uploads_;
@@ -35,6 +38,7 @@ class PackChecker {
   Background versions_{MiB, 16};
   std::mutex mutex_;
   Lru<TxnId, Instant> found_whole_{64};  ///< Until when that counts.
+  Lru<TxnId, Instant> found_sample_{64};
 };
 
 }  // namespace cairn::node

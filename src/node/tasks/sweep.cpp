@@ -16,10 +16,7 @@ namespace {
 
 constexpr Millis patience = 20s;
 
-// S3 counts each name of a batch against its prefix's 3,500 requests a second. At this pace, 100 nodes stay
-// within that for a large version's 64 folders.
 constexpr std::size_t batch_names = 250;
-constexpr Millis batch_period = 250ms;
 
 // More would not fit in a message.
 constexpr std::size_t most_found = 500'000;
@@ -88,33 +85,34 @@ void spare_needed(Resources& node, const commit::SweepTask& task, PackIds& packs
   });
 }
 
+// Each batch waits for the time that its names are worth, so the next task cannot take that too.
 void remove_all(Resources& node, Background& background, const std::set<std::string>& names,
-                const std::stop_token& stop) {
+                std::size_t names_per_s, const std::stop_token& stop) {
   // The names are in order, so each batch takes from all folders.
-  std::vector<std::vector<std::string>> batches(divide_up(names.size(), batch_names));
+  std::vector<std::vector<std::string>> batches(divide_up(names.size(), std::min(batch_names, names_per_s)));
   for (std::size_t next = 0; const std::string& name : names)
     batches[next++ % batches.size()].push_back(name);
   std::vector<Background::Job> jobs;
   jobs.reserve(batches.size());
   Instant due = Clock::now();
   for (const auto& batch : batches) {
+    due += Millis(batch.size() * 1000 / names_per_s);
     const auto remove = [&, due] {
       sleep_for(until(due), stop);
       node.archive->remove_all(batch, {patience, stop});
     };
     jobs.push_back({1, remove});
-    due += batch_period;
   }
   background.run_all(jobs, stop);
 }
 
 // The listings only propose names. It is the records and the kept indexes that say which may go.
-void sweep_listed(Resources& node, Background& background, const std::vector<TxnId>& ended,
-                  const std::vector<format::FrameRef>& kept, const std::stop_token& stop) {
+void sweep_listed(Resources& node, Background& background, const commit::SweepTask& task,
+                  const std::vector<TxnId>& ended, const std::stop_token& stop) {
   // Hashes take less memory than names, and a clash can only spare a pack.
   const std::hash<std::string> hash;
   std::unordered_set<std::size_t> needed;
-  for (const format::FrameRef& root : kept)
+  for (const format::FrameRef& root : task.kept)
     visit_borrowed_packs(node, root, stop,
                          [&](const format::PackId& pack) { needed.insert(hash(object_name(pack))); });
   for (const TxnId txn : ended) {
@@ -122,7 +120,7 @@ void sweep_listed(Resources& node, Background& background, const std::vector<Txn
     for (std::string& name : node.archive->list(client::folder_name(txn), {patience, stop})) {
       if (!needed.contains(hash(name))) strays.insert(std::move(name));
     }
-    remove_all(node, background, strays, stop);
+    remove_all(node, background, strays, task.names_per_s, stop);
   }
 }
 
@@ -133,7 +131,7 @@ void sweep_pruned(Resources& node, Background& background, const commit::SweepTa
   const bool unreadable = indexed.code() == Errc::refused;
   if (unreadable && task.stage == Stage::data) {
     const TxnId txn = task.portion.root.segment.id.pack.txn;
-    if (may_lose_data(node, task, txn, stop)) sweep_listed(node, background, {txn}, task.kept, stop);
+    if (may_lose_data(node, task, txn, stop)) sweep_listed(node, background, task, {txn}, stop);
     return;
   }
   PackIds packs = unreadable ? PackIds() : std::move(indexed.value());
@@ -147,7 +145,7 @@ void sweep_pruned(Resources& node, Background& background, const commit::SweepTa
     std::ranges::move(node.archive->list(prefix, {patience, stop}), std::inserter(names, names.end()));
     names.insert(client::record_copy_name(task.portion.root.segment.id.pack.txn));
   }
-  remove_all(node, background, names, stop);
+  remove_all(node, background, names, task.names_per_s, stop);
 }
 
 std::vector<TxnId> find_txns(Resources& node, const std::stop_token& stop) {
@@ -165,11 +163,12 @@ commit::TaskResult sweep(Resources& node, Background& background, const commit::
     fail(Errc::refused, "over {} kept versions inherit from pruned ones; prune some of those too",
          commit::SweepTask::most_kept);
   }
+  if (task.stage == Stage::look) return {};
   if (task.stage == Stage::find) return {.found = find_txns(node, stop)};
   if (task.stage == Stage::strays) {
     // A kept version whose index is gone may borrow any of them, and may be put back. They wait for its
     // prune.
-    const auto swept = attempt([&] { sweep_listed(node, background, task.ended, task.kept, stop); });
+    const auto swept = attempt([&] { sweep_listed(node, background, task, task.ended, stop); });
     if (!swept.ok() && !client::surely_gone(swept.code())) raise(swept.failure());
   } else {
     sweep_pruned(node, background, task, stop);

@@ -78,11 +78,13 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   }
   if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) {
     demand_log_end(*node_.archive, pruned->log_end, {log_patience, stop});
-    if (pruned->fallback) checker_.demand_whole(*pruned->fallback, stop);
+    checker_.demand_fallback(*pruned, stop);
     return sweep(node_, sweeps_, *pruned, stop);
   }
-  if (const auto* check = std::get_if<commit::CheckTask>(&task))
+  if (const auto* check = std::get_if<commit::CheckTask>(&task)) {
+    demand_log_end(*node_.archive, check->log_end, {log_patience, stop});
     return {.packs = checker_.check(*check, stop)};
+  }
   const auto& share = std::get<commit::DrainTask>(task);
   // Otherwise a node whose archive is an older copy could take the same share in every try.
   if (!share.first_try) demand_log_end(*node_.archive, share.log_end, {log_patience, stop});

@@ -57,8 +57,26 @@ class Conformance : public testing::TestWithParam<Kind> {
   std::unique_ptr<Archive> archive;
 };
 
-TEST_P(Conformance, StoresTheLargestPackFromUnevenParts) {
-  const std::string bytes = random_text(limits::pack_bytes);
+TEST_P(Conformance, FillsAdjacentRangesInTurnWithTheMemoryOfOne) {
+  const std::string bytes = random_text(3 * MiB);
+  archive->put("a", one_part(bytes), patient);
+  const Buffer memory = Buffer::allocate(2 * MiB);
+  std::string got;
+  std::vector<Range> ranges;
+  for (std::uint64_t offset = 5; const std::size_t length : {MiB + 1, std::size_t{1}, std::size_t{7}, MiB}) {
+    const ByteSpan place = memory.span().first(length);
+    ranges.push_back({offset, length, [place] { return place; }, [&got, place] { got += text_of(place); }});
+    offset += length;
+  }
+  EXPECT_TRUE(archive->read_ranges("a", ranges, patient));
+  EXPECT_TRUE(got == bytes.substr(5, 2 * MiB + 9));
+  EXPECT_FALSE(archive->read_ranges("b", ranges, patient));
+  archive->put("short", one_part(bytes.substr(0, 2 * MiB)), patient);
+  EXPECT_THROW(archive->read_ranges("short", ranges, patient), Corrupt);
+}
+
+TEST_P(Conformance, StoresALargePackFromUnevenParts) {
+  const std::string bytes = random_text(64 * MiB);
   const Buffer whole = Buffer::copy_of(bytes_of(bytes));
   const std::uint64_t written = archive->counters.bytes_written;
   archive->put("data/00000000000000ab/0",

@@ -45,11 +45,17 @@ TEST_F(Directory, AnEmptyMountPointIsRefusedUntilTheArchiveReturns) {
   EXPECT_EQ(archive->get("data/1/a", patient), "stored");
 }
 
+std::vector<fs::path> uploads_in(const fs::path& root) {
+  std::vector<fs::path> all{fs::recursive_directory_iterator(root / ".Uploads"), {}};
+  std::erase_if(all, [](const fs::path& path) { return fs::is_directory(path); });
+  return all;
+}
+
 TEST_F(Directory, ObjectsArePlainFilesAndLeaveNothingBehind) {
   EXPECT_EQ(read_file(root / "data/1/a"), "stored");
   archive->remove("data/1/a", patient);
   EXPECT_FALSE(fs::exists(root / "data"));
-  EXPECT_TRUE(fs::is_empty(root / ".Uploads"));
+  EXPECT_THAT(uploads_in(root), testing::IsEmpty());
 }
 
 /// Calls `meanwhile` between its two parts.
@@ -68,6 +74,7 @@ TEST_F(Directory, AnObjectIsWrittenInItsOwnFolderAndUnlistedMeanwhile) {
   std::vector<fs::path> seen;
   const auto look = [&] {
     seen = entries_of(root / "data/2");
+    EXPECT_EQ(uploads_in(root).at(0).parent_path().parent_path(), root / ".Uploads") << "one folder a host";
     EXPECT_THAT(archive->list("data/", patient), testing::ElementsAre("data/1/a"));
   };
   archive->put_stream("data/2/b", in_two_parts(look), patient);
@@ -77,7 +84,7 @@ TEST_F(Directory, AnObjectIsWrittenInItsOwnFolderAndUnlistedMeanwhile) {
   EXPECT_THROW(archive->put_stream("data/3/c", in_two_parts([] { fail(Errc::lost, "gone"); }), patient),
                Lost);
   EXPECT_FALSE(fs::exists(root / "data/3"));
-  EXPECT_TRUE(fs::is_empty(root / ".Uploads"));
+  EXPECT_THAT(uploads_in(root), testing::IsEmpty());
 }
 
 TEST_F(Directory, WhatADeadWriterLeftInAnotherFolderIsSwept) {
@@ -92,7 +99,7 @@ TEST_F(Directory, WhatADeadWriterLeftInAnotherFolderIsSwept) {
   open(site.config)->put("b", {}, patient);
   EXPECT_THAT(entries_of(root / "data"), testing::ElementsAre(root / "data/1"));
   EXPECT_EQ(archive->get("data/1/a", patient), "stored");
-  EXPECT_TRUE(fs::is_empty(root / ".Uploads"));
+  EXPECT_THAT(uploads_in(root), testing::IsEmpty());
 }
 
 TEST_F(Directory, UnfinishedUploadsAreUnlistedAndOldOnesAreSwept) {

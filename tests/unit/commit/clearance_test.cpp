@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "commit/core/look_portions.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {
@@ -13,20 +14,20 @@ class Clearances : public testing::Test {
     CheckTask task;
   };
 
-  Clearances() {
+  explicit Clearances(std::uint32_t ranks = 1) {
     rig.log = [this](const Task&) { return log_answers ? std::optional(TaskResult{}) : std::nullopt; };
     rig.watch = [this](NodeId node, const Relay::Effects& effects) {
       for (const auto& [id, task] : effects.started) {
         const auto* check = std::get_if<CheckTask>(&task);
         if (check != nullptr && check->is_look())
-          looks[check->portion.root.segment.id.pack.txn] = {node, id, *check};
+          parts[check->portion.part] = looks[check->portion.root.segment.id.pack.txn] = {node, id, *check};
       }
     };
     Ledger ledger({});
     for (VersionId version = 1; version <= 3; ++version) {
-      Record record{txn_of(version), "old", version, "old job", 0, 8000, State::persisted, version};
+      Record record{txn_of(version), "old", version, "old job", 0, ranks, State::persisted, version};
       record.root = {{{{record.txn}}, 100, Rig::everywhere}, 0, 100};
-      record.totals.bytes = 40'000 * GiB;
+      record.totals.bytes = 5 * GiB * ranks;
       record.revision = record.published = 1;
       ledger.save(record);
     }
@@ -70,14 +71,71 @@ class Clearances : public testing::Test {
   Rig rig;
   bool log_answers = true;
   std::map<TxnId, Look> looks;  ///< The latest for each.
+  std::map<std::uint32_t, Look> parts;
 };
 
-TEST_F(Clearances, ALookIsForEveryPackOfTheLargestVersion) {
+class LargeClearances : public Clearances {
+ protected:
+  LargeClearances() : Clearances(8000) {}
+
+  void end_part(std::uint32_t part, TaskResult result = {}) {
+    rig.relays[parts.at(part).node].finished(parts.at(part).id, std::move(result));
+    rig.settle();
+  }
+};
+
+TEST_F(LargeClearances, ALookIsSharedByTheNodesAndClearsOnlyWhenEachPartIsSeen) {
   EXPECT_FALSE(clears(1, 200ms));
-  const Portion& portion = looks.at(txn_of(1)).task.portion;
-  for (std::uint32_t rank = 0; rank < 8000; ++rank) ASSERT_TRUE(portion.covers({txn_of(1), rank}));
-  end_look(1);
+  std::set<NodeId> nodes;
+  for (const auto& [part, look] : parts) {
+    nodes.insert(look.node);
+    EXPECT_EQ(look.task.portion.parts, parts.size());
+  }
+  ASSERT_EQ(nodes.size(), Rig::nodes);
+  for (const std::uint32_t part : {0, 1, 2}) end_part(part);
+  const NodeId refusing = parts.at(3).node;
+  end_part(3, {failure(Errc::not_found, "another archive")});
+  EXPECT_FALSE(clears(1, 1s));
+  EXPECT_NE(parts.at(3).node, refusing);
+  end_part(3);
   EXPECT_TRUE(clears(1));
+}
+
+TEST_F(LargeClearances, PartsThatWereSeenBeforeAnOutageAreLookedForAgain) {
+  EXPECT_FALSE(clears(1, 200ms));
+  for (const std::uint32_t part : {0, 1, 2}) end_part(part);
+  EXPECT_FALSE(clears(1, 60s));
+  end_part(3);
+  for (const std::uint32_t part : {3, 2, 1, 0}) {
+    EXPECT_FALSE(clears(1));
+    end_part(part);
+  }
+  EXPECT_TRUE(clears(1));
+}
+
+TEST_F(LargeClearances, ALossInAnyPartIsRecorded) {
+  EXPECT_FALSE(clears(1, 200ms));
+  end_part(1, {.packs = {{{txn_of(1)}}}});
+  for (const std::uint32_t part : {0, 2, 3}) end_part(part);
+  EXPECT_FALSE(clears(1));
+  EXPECT_TRUE(rig.ask(query::ByTxn{txn_of(1)}).records.at(0).loss);
+}
+
+TEST(LookPortions, CoverEachPackOfEachStretchOnce) {
+  for (const std::uint32_t parts : {1, 3, 16}) {
+    for (const std::uint64_t segments : {10, 40'000, 5'400'000}) {
+      const Record record{.totals = {.segments = segments}};
+      std::map<std::pair<std::uint32_t, std::uint32_t>, int> seen;
+      for (std::uint32_t part = 0; part < parts; ++part) {
+        for (const Portion& step : steps_of_look(look_portion(record, part, parts))) {
+          for (std::uint32_t rank = 0; rank < 50; ++rank)
+            seen[{step.stretch.number, rank}] += step.covers({txn_of(1), rank}) ? 1 : 0;
+        }
+      }
+      EXPECT_EQ(seen.size(), 50 * stretches_in(record));
+      EXPECT_THAT(seen, testing::Each(testing::Pair(testing::_, 1)));
+    }
+  }
 }
 
 TEST_F(Clearances, ALookKeepsItsPlaceWhileTheArchiveAnswersIt) {

@@ -91,8 +91,9 @@ TEST(GoldenBytes, CatalogRecords) {
                                             3,
                                             {{"r", "a"}},
                                             true,
-                                            Ancestors{{4, 2}}})),
-            "0121050106037768790403676170010901017801020708010301017201610101010402");
+                                            Ancestors{{4, 2}},
+                                            {TxnId{5}}})),
+            "01230501060377687904036761700109010178010207080103010172016101010104020105");
   const auto unlisted = decode_stored<ClusterRecord>(
       format::unhex("011d0501060377687904036761700109010178010207080103010172016101"));
   EXPECT_TRUE(unlisted.archive_behind && !unlisted.ancestors);

@@ -62,6 +62,43 @@ TEST_F(Sweeps, NothingIsSearchedBeforeAPrune) {
   EXPECT_THAT(tasks, IsEmpty());
 }
 
+class LargeSweeps : public Sweeps {
+ protected:
+  LargeSweeps() {
+    add(1, State::pruned);
+    add(2, State::persisted);
+    Ledger ledger({});
+    for (const VersionId version : {1, 2}) {
+      Record record = Ledger(rig.catalog).at(txn_of(version));
+      record.totals = {.stored_bytes = 40'000 * GiB};
+      record.swept = false;
+      ledger.save(record);
+    }
+    rig.store(ledger.take_changes());
+  }
+};
+
+TEST_F(LargeSweeps, ShareOneLookAndOnePace) {
+  serve(2s);
+  EXPECT_EQ(tasks[Stage::look].size(), Rig::nodes);
+  EXPECT_EQ(tasks[Stage::data].size(), 32 * Rig::nodes);
+  EXPECT_TRUE(tasks[Stage::index].at(0).fallback_seen);
+  for (const SweepTask& task : tasks[Stage::data]) {
+    EXPECT_TRUE(task.fallback && task.fallback_seen);
+    EXPECT_LE(task.names_per_s * 2 * Rig::nodes, 3000);
+  }
+}
+
+TEST_F(LargeSweeps, DeleteNothingWhileOnePartOfTheLookFails) {
+  rig.sweep = [this](const SweepTask& task) {
+    tasks[task.stage].push_back(task);
+    return task.portion.part == 2 ? TaskResult{failure(Errc::unavailable, "lacks a pack")} : TaskResult{};
+  };
+  serve(5min);
+  EXPECT_THAT(tasks, ElementsAre(testing::Key(Stage::look)));
+  EXPECT_THAT(problems(), testing::Contains(testing::HasSubstr("cannot be freed: lacks a pack")));
+}
+
 TEST_F(Sweeps, StraysAreSoughtOnlyWhereTheRecordsAllow) {
   add(1, State::lost);
   add(2, State::lost, {}, false);

@@ -49,7 +49,7 @@ TEST(TransferWindow, GrowsWithTheArchivesRateUpToItsStreams) {
   TransferWindow window({.least_streams = 4, .most_streams = 20});
   EXPECT_TRUE(runs_at_once(window, 4, limits::segment_bytes));
   EXPECT_TRUE(runs_at_once(window, 16, 64 * KiB));
-  EXPECT_TRUE(runs_at_once(window, 20, limits::pack_bytes, limits::pack_bytes));
+  EXPECT_TRUE(runs_at_once(window, 20, 64 * MiB, 64 * MiB));
 }
 
 TEST(TransferWindow, AsksForNoMoreThanItsMemoryUntilBytesArrive) {

@@ -32,7 +32,7 @@ class MemoryArchive final : public archive::Archive {
     const std::lock_guard lock(mutex_);
     return objects_.contains(name) ? std::optional(objects_.at(name)) : std::nullopt;
   }
-  bool read_range(const std::string&, const archive::Range&, const Patience&) override {
+  bool read_ranges(const std::string&, std::span<const archive::Range>, const Patience&) override {
     fail(Errc::invalid, "the log is read whole");
   }
   std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
