@@ -75,6 +75,12 @@ int main(int argc, char** argv) try {
   meeting->add_option("--seconds", seconds, "Until the last comes")->check(CLI::Range(1, 600));
   meeting->callback([&] { run_meeting(folder, writers, seconds); });
 
+  std::uint64_t commits = 7;
+  CLI::App* crowd = command("commit", "Have many simulated ranks commit together", cluster);
+  add_mesh(crowd);
+  crowd->add_option("--versions", commits)->check(CLI::PositiveNumber);
+  crowd->callback([&] { run_commits(folder, mesh, commits); });
+
   CLI::App* protocol = app.add_subcommand("protocol", "Drive the commit protocol with simulated writers");
   protocol->add_option("--writers", writers)->check(CLI::Range(1, 1'000'000));
   protocol->add_option("--nodes", nodes)->check(CLI::Range(4, 1024));

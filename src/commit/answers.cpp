@@ -1,6 +1,7 @@
 #include "commit/answers.hpp"
 
 #include "base/text.hpp"
+#include "commit/core/roll_back.hpp"
 #include "commit/ledger/absence_check.hpp"
 #include "commit/ledger/branch_check.hpp"
 #include "commit/ledger/lookups.hpp"

@@ -49,6 +49,7 @@ void Coordinator::receive(Batch batch) {
   attendance_.hear(batch);
   note_open_shards(state_, versions_, batch, last_up);
   for (auto& [id, result] : batch.results) state_.tasks.finish(node, id, std::move(result));
+  for (const Report& report : batch.reports) versions_.fetch_rank(report);
   state_.parties.walk(batch.reports, std::mem_fn(&Report::party), [&](Report& report) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);
     if (party == nullptr) return;

@@ -47,6 +47,10 @@ NodeSessions::Arrival NodeSessions::arrive(const Batch& batch, Millis now) {
     if (open_damage) ++damages_;
     if (batch.facts->pinned_bytes > node.facts.pinned_bytes) last_stored_ = now;
     if (batch.facts->owed_bytes < node.facts.owed_bytes) last_mended_ = now;
+    const auto use_of = [](const NodeFacts& facts) {
+      return std::tuple(facts.capacity_bytes, facts.out_of_space, facts.disk_stalled);
+    };
+    if (use_of(node.facts) != use_of(*batch.facts)) ++resizings_;
     node.facts = *batch.facts;
     ruling(batch.node);
     refresh(batch.node);
@@ -60,6 +64,7 @@ bool NodeSessions::disconnect(NodeId id, const SessionMark& mark) {
   Node& node = nodes_[id];
   if (!node.connected || node.mark.boot != mark.boot || node.mark.session != mark.session) return false;
   node.connected = false;
+  ++resizings_;
   refresh(id);
   return true;
 }
@@ -116,8 +121,10 @@ void NodeSessions::avoid_nodes() {
 }
 
 void NodeSessions::choose_nodes() {
-  set_stalled_node_aside();
-  avoid_nodes();
+  // It runs again after a change of its own, so that it ends where nothing changes.
+  const bool changed = std::exchange(chosen_at_, shape()) != shape();
+  if (changed) set_stalled_node_aside();
+  if (changed) avoid_nodes();
 }
 
 std::vector<NodeId> NodeSessions::up_nodes() const {
@@ -171,13 +178,14 @@ std::uint64_t NodeSessions::capacity_of(const std::vector<NodeId>& nodes, const 
 }
 
 std::uint64_t NodeSessions::live_capacity() const {
+  if (std::exchange(measured_at_, shape()) == shape()) return live_capacity_;
   std::vector<NodeId> nodes = writable_nodes();
   // A successor brings no room of its own while the node that it replaces is counted.
   std::erase_if(nodes, [this](NodeId id) {
     const auto predecessor = map_.members[id].replaces;
     return predecessor && map_.takes_shards(*predecessor);
   });
-  return even_use(sized(nodes), map_.domains).bytes;
+  return live_capacity_ = even_use(sized(nodes), map_.domains).bytes;
 }
 
 bool NodeSessions::any_impaired() const {

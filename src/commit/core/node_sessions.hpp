@@ -118,6 +118,9 @@ class NodeSessions {
     std::optional<SessionMark> broken;  ///< A session that must be told to start again.
   };
 
+  /// Rises with every change of the nodes, their sizes and their use. What depends only on those is kept, as
+  /// a step must not take time for each node.
+  std::uint64_t shape() const { return map_.stamp.serial + upheavals_ + resizings_; }
   void refresh(NodeId node);
   void set_stalled_node_aside();
   void avoid_nodes();
@@ -129,6 +132,10 @@ class NodeSessions {
   std::optional<NodeId> set_aside_;  ///< It counts as down while its disk hangs.
   std::uint64_t upheavals_ = 1;
   std::uint64_t damages_ = 0;
+  std::uint64_t resizings_ = 0;
+  std::uint64_t chosen_at_ = 0;
+  mutable std::uint64_t measured_at_ = 0;
+  mutable std::uint64_t live_capacity_ = 0;
   Millis last_stored_{0};
   Millis last_mended_{0};
   Millis fills_shared_{0};

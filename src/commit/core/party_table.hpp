@@ -9,6 +9,13 @@
 
 namespace cairn::commit {
 
+/// Starts bringing an object into the processor's cache, unless it is null.
+template <class Object>
+void fetch_memory(const Object* object) {
+  for (std::size_t line = 0; object != nullptr && line < sizeof(Object); line += 64)
+    __builtin_prefetch(reinterpret_cast<const char*>(object) + line);
+}
+
 /// Open addressing with linear probing. Values keep their addresses.
 template <class Value>
 class PartyTable {
@@ -24,11 +31,7 @@ class PartyTable {
   Value* find(PartyId id) { return slots_[place_of(id)].value.get(); }
   /// Hints for the processor's cache, to be given in this order and a while apart.
   void fetch_slot(PartyId id) const { __builtin_prefetch(&slots_[first_place(id)]); }
-  void fetch_value(PartyId id) const {
-    const auto* value = reinterpret_cast<const char*>(slots_[place_of(id)].value.get());
-    for (std::size_t line = 0; value != nullptr && line < sizeof(Value); line += 64)
-      __builtin_prefetch(value + line);
-  }
+  void fetch_value(PartyId id) const { fetch_memory(slots_[place_of(id)].value.get()); }
 
   /// Also says whether it is new. The slot lasts until the next change.
   std::pair<Slot&, bool> find_or_add(PartyId id) {

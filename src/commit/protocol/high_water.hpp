@@ -23,12 +23,4 @@ struct HighWater {
   bool operator==(const HighWater&) const = default;
 };
 
-struct CoordinatorState;
-
-HighWater high_water(const CoordinatorState& state);
-/// Call it before a version is marked, lost or pruned.
-void note_reviser(CoordinatorState& state);
-/// Throws Lost if the catalog lacks some of what it had then, and no recovery has accepted that since.
-void check_reached(const CoordinatorState& state, const HighWater& seen);
-
 }  // namespace cairn::commit

@@ -1,14 +1,10 @@
 // Gives up committed versions that can no longer be read.
 #pragma once
 
+#include "commit/ledger/heirs.hpp"
 #include "commit/versions/open_versions.hpp"
 
 namespace cairn::commit {
-
-/// The versions that have outlived a lost one, and may still borrow from it: committed, persisted or pruned.
-std::vector<const Record*> outliving(const Ledger& ledger, const Record& lost);
-/// Whether the archive's log has its loss and the ends of all its heirs, so that no recovery brings one back.
-bool lost_for_good(const Ledger& ledger, const Record& record);
 
 /// Marks a committed version and all that inherit from it as lost, and aborts its open heirs. Those that are
 /// `spared` live on with their heirs, and keep what they borrow. Returns the records of those that are lost,

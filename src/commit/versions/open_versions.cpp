@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "base/units.hpp"
+#include "commit/core/roll_back.hpp"
 #include "commit/ledger/branch_check.hpp"
 #include "commit/ledger/lender.hpp"
 #include "commit/ledger/parent_choice.hpp"
@@ -126,6 +127,11 @@ TxnId OpenVersions::open(const Report& report) {
   version.watched = true;
   version.bytes_known = true;
   return record.txn;
+}
+
+void OpenVersions::fetch_rank(const Report& report) const {
+  const auto found = report.writing ? versions_.find(report.writing->txn) : versions_.end();
+  if (found != versions_.end()) found->second.ranks.fetch(report.writing->rank);
 }
 
 void OpenVersions::update(Party& party, TxnId txn) {

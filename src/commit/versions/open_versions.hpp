@@ -98,9 +98,11 @@ class OpenVersions {
 
   /// Meets the wants of the version's ranks while `free` lasts, and tells them.
   void grant(OpenVersion& version, std::uint64_t& free);
+  /// A hint that the report's rank is about to be updated.
+  void fetch_rank(const Report& report) const;
   /// Tells a rank how much room it has.
-  void tell_all_their_room(const OpenVersion& version);
   void tell_room(const OpenVersion& version, std::uint32_t rank);
+  void tell_all_their_room(const OpenVersion& version);
   /// These record the outcome, tell the ranks, and destroy the OpenVersion.
   void abort(TxnId txn, Errc code, std::string_view reason);
   void commit(TxnId txn);

@@ -5,6 +5,7 @@
 #include <ranges>
 #include <set>
 
+#include "commit/core/party_table.hpp"
 #include "commit/protocol/messages.hpp"
 #include "commit/protocol/rank_bits.hpp"
 
@@ -46,6 +47,8 @@ class RankSet {
   const Rank* find(std::uint32_t rank) const {
     return rank < places_.size() && places_[rank] != 0 ? &ranks_[places_[rank] - 1].second : nullptr;
   }
+  /// A hint for the processor's cache.
+  void fetch(std::uint32_t rank) const { fetch_memory(find(rank)); }
   /// Takes in a report of a rank that no other party holds.
   void update(const Report& report, NodeId home);
   /// The home that held the rank's keys is out of touch. Returns whether it had finished.

@@ -71,5 +71,16 @@ TEST_F(Steps, AWholeReceiptsHoldersAreJudgedAlsoByTheNextCoordinator) {
   EXPECT_GT(repairs, 0);
 }
 
+TEST_F(Steps, TheRanksOfACrowdAreAdmittedTogetherAtTheNextTick) {
+  for (std::uint32_t rank = 0; rank < 3; ++rank) {
+    report(1, writer_of(1 + rank, 1, rank, 100'000));
+    EXPECT_FALSE(relays[1].take(std::nullopt).batch);
+  }
+  relays[1].pass(25ms);
+  ASSERT_FALSE(relays[1].heartbeat_due());
+  EXPECT_EQ(rounds_until(3, State::open), 1);
+  EXPECT_EQ(verdicts.size(), 3);
+}
+
 }  // namespace
 }  // namespace cairn::commit

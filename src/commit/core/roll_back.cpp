@@ -1,6 +1,4 @@
-#include "commit/protocol/high_water.hpp"
-
-#include "commit/core/state.hpp"
+#include "commit/core/roll_back.hpp"
 
 namespace cairn::commit {
 namespace {

@@ -1,7 +1,7 @@
 #include "commit/core/state.hpp"
 
-#include "commit/protocol/high_water.hpp"
-#include "commit/versions/loss.hpp"
+#include "commit/core/roll_back.hpp"
+#include "commit/ledger/heirs.hpp"
 
 namespace cairn::commit {
 
