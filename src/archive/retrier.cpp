@@ -9,12 +9,16 @@ Retrier::Retrier(const Patience& patience, std::atomic<std::uint64_t>* tally)
     : patience_(patience),
       tally_(tally),
       deadline_(after(patience.without_progress)),
-      try_deadline_(deadline_) {}
+      try_deadline_(deadline_) {
+  if (tally_ != nullptr) uploading_.emplace(Way::archive_write);
+}
 
 Content Retrier::untimed(const Content& content) {
   const auto wait_for = [this](const auto& call) {
     const Instant began = Clock::now();
+    uploading_.reset();
     auto result = call();
+    uploading_.emplace(Way::archive_write);
     const auto waited = std::chrono::floor<Millis>(Clock::now() - began);
     for (Instant* deadline : {&deadline_, &try_deadline_})
       *deadline += std::min<Instant::duration>(waited, Instant::max() - *deadline);
@@ -30,6 +34,7 @@ void Retrier::moved(std::uint64_t bytes) {
   try_deadline_ = after(patience_.without_progress);
   try_bytes_ += bytes;
   if (tally_ != nullptr) *tally_ += bytes;
+  if (uploading_) Gauge::of(Way::archive_write).moved(bytes);
   if (try_bytes_ <= best_bytes_) return;
   best_bytes_ = try_bytes_;
   deadline_ = try_deadline_;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "archive/archive.hpp"
+#include "base/gauge.hpp"
 #include "base/result.hpp"
 
 namespace cairn::archive {
@@ -50,6 +51,7 @@ class Retrier {
 
   Patience patience_;
   std::atomic<std::uint64_t>* tally_;
+  std::optional<Gauge::Busy> uploading_;  ///< But not while it waits for its content.
   Instant deadline_;
   Instant try_deadline_;
   std::uint64_t try_bytes_ = 0;

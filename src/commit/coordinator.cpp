@@ -144,6 +144,7 @@ void Coordinator::list_unpersisted() {
 
 void Coordinator::step() {
   state_.roster.choose_nodes();
+  state_.tasks.recall_from_slow_nodes();
   halting_.advance();
   if (!state_.halted()) drain_.collect();
   serving_ = serving_ || may_serve();

@@ -41,6 +41,10 @@ void add_node(Snapshot& out, const protocol::NodeReport& report) {
   out.family("cairn_node_catalog_full_strength", "1 if this node sees every catalog member.")
       .add(report.catalog_full_strength);
   out.family("cairn_node_lost_disks", "This node's disks that have failed.").add(node.lost_disks.size());
+  out.family("cairn_node_slow", "1 if this part of the node is far slower than its peers'.");
+  out.add(report.slow.disk, {{"part", "disk"}});
+  out.add(report.slow.link, {{"part", "link"}});
+  out.add(report.slow.archive, {{"part", "archive"}});
   out.family("cairn_node_capacity_bytes", "This node's part of the buffer.").add(node.capacity_bytes);
   out.family("cairn_node_used_bytes", "What this node holds.").add(node.used_bytes);
   out.family("cairn_node_unpersisted_bytes", "What this node may not evict.").add(node.unpersisted_bytes);

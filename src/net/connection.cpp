@@ -90,6 +90,7 @@ void Connection::read() {
     if (bytes == 0) break;
     read_at_ = loop_->awake();
     loop_->watch(*this);
+    if (body_coming_) Gauge::of(Way::link_in).moved(bytes);
     if (open()) on_bytes_heard(bytes);
     const std::size_t placed = std::min(bytes, target.size());
     digest(placed, ByteView(ahead).first(bytes - placed));
@@ -146,6 +147,7 @@ void Connection::allow_head() {
 
 void Connection::give_body(Buffer body) {
   if (!open()) return;
+  if (inbox_.priority() != Priority::small_read) body_coming_.emplace(Way::link_in);
   inbox_.give_body(std::move(body));
   read_on();
 }
@@ -161,6 +163,7 @@ void Connection::read_on() {
 }
 
 void Connection::dispatch(Message message) {
+  body_coming_.reset();
   if (message.kind == Kind::goodbye) return close(serial::decode<Status>(message.content.head));
   if (!trusted_) return shake_hands(message.content.head);
   on_message(std::move(message));

@@ -1,6 +1,7 @@
 // What both ends of a connection do: shake hands, move messages through a stream, and close.
 #pragma once
 
+#include "base/gauge.hpp"
 #include "net/handshake.hpp"
 #include "net/inbox.hpp"
 #include "net/loop.hpp"
@@ -132,6 +133,7 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   Stream* plain_ = nullptr;               ///< That stream, or the one that it encrypts.
   std::unique_ptr<Handshake> handshake_;  ///< Only while it is under way.
   Inbox inbox_;
+  std::optional<Gauge::Busy> body_coming_;
   std::string unparsed_;  ///< What was read past a message that waits for its buffer.
   Outbox greetings_;      ///< The handshake, which goes ahead of the outbox.
   Outbox outbox_;

@@ -3,6 +3,7 @@
 #include <list>
 #include <optional>
 
+#include "base/gauge.hpp"
 #include "net/outbox.hpp"
 #include "net/tuning.hpp"
 
@@ -36,7 +37,7 @@ class PacedReplies {
   /// That turn has come, and a reply is waiting. Returns the call and its reply.
   std::pair<std::uint64_t, Outgoing> take(std::shared_ptr<Window::Turn> turn, Millis now) {
     offered_ = false;
-    sent_.push_back({std::move(turn), now, body_bytes_of(waiting_.front().second)});
+    sent_.emplace_back(std::move(turn), now, body_bytes_of(waiting_.front().second));
     auto next = std::move(waiting_.front());
     waiting_.pop_front();
     return next;
@@ -70,6 +71,7 @@ class PacedReplies {
     std::shared_ptr<Window::Turn> turn;
     Millis at;
     std::size_t bytes;
+    Gauge::Busy busy{Way::link_out};
   };
 
   std::list<std::pair<std::uint64_t, Outgoing>> waiting_;

@@ -109,6 +109,8 @@ class ServerConnection final : public Connection {
   void offer_reply();
   void send_reply(std::shared_ptr<Window::Turn> turn);
   void confirm_reply();
+  /// The same as `delivered`, and tells the link's gauge.
+  std::uint64_t gauge_delivered();
   void time_body(std::chrono::microseconds held);
   bool has_room_for_tls() override;
   void watch_handshake();
@@ -143,6 +145,7 @@ class ServerConnection final : public Connection {
   std::size_t unanswered_head_bytes_ = 0;
   std::size_t recent_notices_ = 0;
   std::uint64_t heard_bytes_ = 0;
+  std::uint64_t gauged_bytes_ = 0;
   std::uint32_t losses_ = 0;  ///< Before the transfer that is being timed.
   bool owes_sign_of_life_ = false;
   bool asking_ = false;

@@ -56,7 +56,14 @@ void ServerConnection::send_reply(std::shared_ptr<Window::Turn> turn) {
   offer_reply();
 }
 
+std::uint64_t ServerConnection::gauge_delivered() {
+  const std::uint64_t total = std::max(delivered(), gauged_bytes_);
+  Gauge::of(Way::link_out).moved(total - std::exchange(gauged_bytes_, total));
+  return total;
+}
+
 void ServerConnection::confirm_reply() {
+  gauge_delivered();
   const Stream::RoundTrip trip = round_trip();
   note_trip(*server_->outflow, replies_.confirm(), trip.recent, trip);
   reply_.reset();
@@ -201,7 +208,7 @@ void ServerConnection::watch_body(Millis now) {
 void ServerConnection::watch_replies(Millis now) {
   Millis stopped = presence_.silence(now);
   if (const auto unconfirmed = replies_.unconfirmed_for(now)) {
-    const std::uint64_t total = delivered();
+    const std::uint64_t total = gauge_delivered();
     if (!reply_) reply_.emplace().start(now - std::min(*unconfirmed, tuning::tick), total);
     const Millis stalled = reply_->stalled(now, total);
     if (stalled >= tuning::turn_patience) {

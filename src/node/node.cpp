@@ -36,6 +36,10 @@ class Node {
     serve_now<GetBoot>(router_, [this](GetBoot) { return node_.boot; });
     serve_shard_checks(node_, checks_, router_);
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
+    serve_now<GetMap>(router_, [this](const GetMap& request) {
+      const auto map = node_.links().map();
+      return map->stamp > request.known ? map->news_for(request.known) : commit::ClusterMap{};
+    });
     serve_now<GetStatus>(router_, [this](GetStatus) { return report(); });
   }
 
@@ -50,6 +54,7 @@ class Node {
     gate_.stop();
     office_.stop();
     relay_.stop();
+    pace_.stop();
     archive_watch_.stop();
     tasks_.stop();
     indexer_.stop();
@@ -193,6 +198,7 @@ class Node {
       const std::string text = "cannot use the archive, though others can: " + fault.cause;
       fault.wrong_url ? void(report.notice = text) : report.problems.push_back(text);
     }
+    report.slow = pace_.named();
     return report;
   }
 
@@ -236,8 +242,10 @@ class Node {
   TaskRunner tasks_{node_, own_archive_, archive_watch_, indexer_,
                     [this](const archive::Patience& patience) { mounts_.demand_mounted(patience); }};
   StallWatch stalls_{node_};
-  RelayHost relay_{node_,     shelf_,  tasks_,  housekeeper_,
-                   registry_, stalls_, router_, [this] { return office_.problem(); }};
+  PaceWatch pace_{node_, archive_watch_, router_};
+  RelayHost relay_{node_,        shelf_,    tasks_,
+                   housekeeper_, registry_, stalls_,
+                   pace_,        router_,   [this] { return office_.problem(); }};
   CoordinatorHost office_{node_, own_archive_, catalog_, relay_, registry_, router_};
   Pool orders_{4};
   Pool checks_{2};  ///< Each holds about three times a segment's bytes.

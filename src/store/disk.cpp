@@ -15,6 +15,7 @@
 
 #include "base/disk_call.hpp"
 #include "base/file.hpp"
+#include "base/gauge.hpp"
 #include "base/ids.hpp"
 #include "base/limits.hpp"
 
@@ -72,12 +73,14 @@ class PosixHandle final : public Handle {
 
   std::size_t read(ByteSpan out, std::uint64_t offset) override {
     const DiskCall call;
+    const Gauge::Busy busy(Way::disk_read);
     std::size_t filled = 0;
     while (filled < out.size()) {
       const std::size_t wanted = std::min(out.size() - filled, transfer_bytes);
       const ssize_t count = ::pread(file_.get(), &out[filled], wanted, static_cast<off_t>(offset + filled));
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) fail_on("read", path_);
+      Gauge::of(Way::disk_read).moved(count);
       filled += count;
       if (count == 0 || (direct_ && count % page_bytes != 0)) break;
     }
@@ -86,6 +89,7 @@ class PosixHandle final : public Handle {
 
   void write(std::span<const ByteView> pieces, std::uint64_t offset) override {
     const DiskCall call;
+    const Gauge::Busy busy(Way::disk_write);
     std::size_t skip = 0;  // What is already written of the first piece.
     while (!pieces.empty()) {
       const std::vector<iovec> turn = next_turn(pieces, skip);
@@ -93,6 +97,7 @@ class PosixHandle final : public Handle {
           ::pwritev(file_.get(), turn.data(), static_cast<int>(turn.size()), static_cast<off_t>(offset));
       if (count < 0 && errno == EINTR) continue;
       if (count < 0) fail_on("write", path_);
+      Gauge::of(Way::disk_write).moved(count);
       offset += count;
       for (skip += count; !pieces.empty() && skip >= pieces[0].size(); pieces = pieces.subspan(1)) {
         skip -= pieces[0].size();
@@ -107,6 +112,7 @@ class PosixHandle final : public Handle {
 
   void sync() override {
     const DiskCall call;
+    const Gauge::Busy busy(Way::disk_write);
     if (::fdatasync(file_.get()) != 0) fail_on("sync", path_);
     // Pages whose write-back once failed stay in the cache as clean, and would hide what the disk lacks.
     if (!direct_) ::posix_fadvise(file_.get(), 0, 0, POSIX_FADV_DONTNEED);

@@ -379,6 +379,22 @@ std::vector<std::string> DiskSet::failures() const {
   return causes;
 }
 
+void DiskSet::exercise(const Buffer& pages, bool reads, const std::function<bool()>& wanted) {
+  const auto write = [&](Handle& file) {
+    file.write(std::array{ByteView(pages)}, 0);
+    file.sync();
+  };
+  std::vector<std::unique_ptr<Handle>> files;
+  for (ShardStore* disk : working()) {
+    if (wanted()) write(*files.emplace_back(disk->open_scratch()));
+  }
+  const Buffer back = Buffer::allocate(pages.size());
+  for (std::size_t turn = 0; !files.empty() && wanted(); ++turn) {
+    Handle& file = *files[turn % files.size()];
+    reads ? void(file.read(back.span(), 0)) : write(file);
+  }
+}
+
 std::vector<fs::path> DiskSet::out_of_space() const {
   std::vector<fs::path> folders;
   for (const ShardStore* disk : working()) {

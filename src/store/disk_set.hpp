@@ -48,6 +48,10 @@ class DiskSet {
                             const std::set<TxnId>& spared);
   void drop(TxnId txn);
 
+  /// Writes the pages to each working disk in turn, or `reads` them back, for as long as `wanted` says.
+  /// Throws DiskError.
+  void exercise(const Buffer& pages, bool reads, const std::function<bool()>& wanted);
+
   /// Why each failed disk has failed.
   std::vector<std::string> failures() const;
   /// The folders of the working disks that are out of space.

@@ -126,6 +126,12 @@ std::optional<Room> ShardStore::room() const {
 
 const std::filesystem::path& ShardStore::folder() const { return impl_->state.options.folder; }
 
+std::unique_ptr<Handle> ShardStore::open_scratch() {
+  auto file = impl_->state.disk->open(probe_file, Access::create);
+  impl_->state.disk->remove(probe_file);
+  return file;
+}
+
 void ShardStore::allow_eviction(TxnId txn, std::uint64_t age) {
   const Guard guard(impl_->state);
   impl_->state.holdings.allow_eviction(txn, age);

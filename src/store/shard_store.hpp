@@ -14,6 +14,8 @@
 
 namespace cairn::store {
 
+class Handle;
+
 class Disk;
 struct Tuning;
 
@@ -104,6 +106,8 @@ class ShardStore {
   /// Empty if the disk has failed.
   std::optional<Room> room() const;
   const std::filesystem::path& folder() const;
+  /// A file that has no name. Throws DiskError.
+  std::unique_ptr<Handle> open_scratch();
 
   /// Lets the store evict the transaction's shards when it needs room, those with the lowest `age` first.
   /// Forgotten at a restart, and when the transaction's last shard goes.

@@ -11,7 +11,7 @@ Faults::Faults(World& world) : world_(world), kinds_{&Faults::crash} {
        {&Faults::crash, &Faults::wipe, &Faults::roll_back, &Faults::rot, &Faults::pause_node,
         &Faults::isolate_node, &Faults::partition, &Faults::reset_connection, &Faults::bad_weather,
         &Faults::slow_member, &Faults::fail_store, &Faults::archive_outage, &Faults::harm_writer,
-        &Faults::rival_job}) {
+        &Faults::rival_job, &Faults::slow_node}) {
     if (world.random.percent(50)) kinds_.insert(kinds_.end(), 2, kind);
   }
   for (const auto kind : {&Faults::power_cut, &Faults::wipe_many, &Faults::fail_disk, &Faults::archive_taken,
@@ -37,6 +37,7 @@ void Faults::heal() {
   mend_network();
   world_.schedule.weather = {};
   for (const auto& node : world_.nodes) {
+    node->slow = {};
     if (world_.tiers.disks[node->id].failed) node->crash(true);
     if (!node->process.alive) node->start();
   }
@@ -232,6 +233,15 @@ void Faults::slow_member() {
     world_.trace("FAULT: the member on node {} lags", node);
     world_.node(node).catalog.slow_until = world_.now() + world_.random.between(100ms, 3000ms);
   }
+}
+
+void Faults::slow_node() {
+  Node& node = victim();
+  using Parts = commit::SlowParts;
+  world_.trace("FAULT: node {} turns slow", node.id);
+  ++world_.counts["nodes slowed"];
+  node.slow.*world_.random.one_of({&Parts::disk, &Parts::link, &Parts::archive}) = true;
+  undo([&node] { node.slow = {}; });
 }
 
 void Faults::fail_store() {

@@ -45,6 +45,7 @@ class Faults {
   void reset_connection();
   void bad_weather();
   void slow_member();
+  void slow_node();
   void fail_store();
   void archive_outage();
   void archive_taken();

@@ -168,6 +168,7 @@ commit::NodeFacts Node::facts() const {
   facts.noted = commit::notes_to_check(disk.testimonies);
   facts.sent_bytes = facts.archived_bytes = sent_bytes;
   facts.catalog_seats = catalog.status().seats;
+  facts.slow = slow;
   return facts;
 }
 

@@ -40,6 +40,7 @@ class Node {
   bool in_service = false;       ///< Otherwise it does not start.
   Membership config;             ///< Its copy of the file, which may be old.
   std::uint64_t sent_bytes = 0;  ///< To the archive.
+  commit::SlowParts slow;
 
  private:
   struct Running {

@@ -38,6 +38,9 @@ class Work : public std::enable_shared_from_this<Work> {
         drain != nullptr && drain->portion.stretch.count == 1 ? world_.plan.drain_time : 30ms;
     world_.schedule.after(node_.process, world_.random.between(1ms, longest), [self = shared_from_this()] {
       if (*self->cancelled_ && self->world_.random.percent(50)) return;
+      const commit::SlowParts slow = self->node_.slow;
+      const bool crawls = slow.link || (slow.archive && commit::needs_archive(self->task_));
+      if (crawls && self->world_.random.percent(90)) return self->go_on();
       Step step = std::visit([&](const auto& task) { return self->step(task); }, self->task_);
       step ? self->done_(std::move(*step)) : self->go_on();
     });

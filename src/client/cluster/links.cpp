@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/units.hpp"
+#include "client/cluster/protocol.hpp"
 
 namespace cairn::client {
 
@@ -148,10 +149,30 @@ bool Links::usable(NodeId node) const {
   return map_->nodes.empty() ? node < size() && !book_.at(node).retired() : map_->up(node);
 }
 
+void Links::inquire_about(NodeId node, Millis period) {
+  std::optional<NodeId> last;
+  {
+    const std::lock_guard lock(mutex_);
+    if (Clock::now() < inquired_ + period) return;
+    inquired_ = Clock::now();
+    last = std::exchange(informant_, {});
+  }
+  NodeId asked = last && prompt(*last) ? *last : next_usable(any_node());
+  if (asked == node) asked = next_usable(node);
+  net::call(*channel(asked, Lane::small), protocol::GetMap{map()->stamp}, net::tuning::patience,
+            [this, asked](Result<commit::ClusterMap> news) {
+              if (!attempt([&] { adopt(std::move(news.value())); }).ok()) return;
+              const std::lock_guard lock(mutex_);
+              if (!informant_) informant_ = asked;
+            });
+}
+
 NodeId Links::next_usable(NodeId node) const {
   std::vector<NodeId> nodes = present_nodes(*book_.read());
   std::ranges::rotate(nodes, std::ranges::upper_bound(nodes, node));
-  const auto next = std::ranges::find_if(nodes, [&](NodeId other) { return other != node && usable(other); });
+  auto next = std::ranges::find_if(nodes, [&](NodeId other) { return other != node && prompt(other); });
+  if (next == nodes.end())
+    next = std::ranges::find_if(nodes, [&](NodeId other) { return other != node && usable(other); });
   return next == nodes.end() ? nodes.front() : *next;
 }
 

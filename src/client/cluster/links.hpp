@@ -19,6 +19,10 @@ enum class Lane : std::uint8_t { small, bulk_read, bulk_write, single };
 /// How long a node may give no sign of life before its work goes to another.
 constexpr Millis silence_grace = 500ms;
 
+/// How often a reader asks for the map: while it waits for few nodes, and otherwise.
+constexpr Millis urgent_inquiry = 200ms;
+constexpr Millis idle_inquiry = 2s;
+
 struct Wait {
   Millis timeout = std::chrono::hours(1);
   Millis silence = silence_grace;
@@ -119,7 +123,12 @@ class Links {
   void suspect(NodeId node, Millis time = 2s);
   /// Not down by the map, and not suspected. Only a hint: the others are tried when these are not enough.
   bool usable(NodeId node) const;
-  /// The first usable node after `node`, or simply the next that has not retired.
+  /// The same, and not slow either.
+  bool prompt(NodeId node) const { return usable(node) && !map()->slow(node); }
+  /// Asks another node for a newer map, which may say that this one is slow or down, or well again. It does
+  /// not wait, and does nothing if it has asked within `period`.
+  void inquire_about(NodeId node, Millis period);
+  /// The first prompt node after `node`, or else a usable one, or simply the next that has not retired.
   NodeId next_usable(NodeId node) const;
   /// Where that search goes after `failed`.
   NodeId next_in(NodeSearch& search, NodeId failed);
@@ -146,6 +155,8 @@ class Links {
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
   std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();
   std::map<NodeId, Instant> suspected_until_;
+  Instant inquired_;
+  std::optional<NodeId> informant_;      ///< Empty while it owes an answer.
   std::map<NodeId, Status> handshakes_;  ///< How the last with each node went.
 };
 

@@ -128,11 +128,19 @@ struct NodeReport {
   bool catalog_full_strength = false;
   std::vector<std::string> problems;  ///< That do not keep it from serving.
   std::string notice;                 ///< One that does not make the cluster unhealthy either.
+  commit::SlowParts slow;
 };
 
 struct GetStatus {
   static constexpr std::uint16_t type = 19;
   using Reply = NodeReport;
+};
+
+/// The news in the node's map, or an empty one.
+struct GetMap {
+  static constexpr std::uint16_t type = 37;
+  using Reply = commit::ClusterMap;
+  commit::MapStamp known;
 };
 
 struct Recovered {

@@ -103,6 +103,11 @@ ClusterStatus survey(Session& session, const StatusOptions& options, CredentialI
         status.problems.push_back(fmt::format("node {} {}", node.node, problem));
       if (!reply.value().notice.empty())
         notices.push_back(fmt::format("node {} {}", node.node, reply.value().notice));
+      const commit::SlowParts slow = reply.value().slow;
+      for (const auto& [is, part] :
+           {std::pair(slow.disk, "disk"), {slow.link, "link"}, {slow.archive, "way to the archive"}}) {
+        if (is) notices.push_back(fmt::format("node {} has a slow {}, beside its peers'", node.node, part));
+      }
     }
     any_in_touch |= reply.ok() && reply.value().in_touch;
     full_strength &= !reply.ok() || reply.value().catalog_full_strength;

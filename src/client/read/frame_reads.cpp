@@ -134,6 +134,7 @@ void FrameReads::run() {
   std::size_t ahead_bytes = 0;
   std::size_t outstanding = 0;
   RecentBytes consumed(1s);
+  commit::MapStamp map = setup_.reader.map_stamp();
   const auto take = [&] {
     const Range next = coalesce(rest);
     rest = rest.subspan(next.wants.size());
@@ -161,6 +162,9 @@ void FrameReads::run() {
       turn.reset();  // A distant archive needs all requests at once.
       for (auto& [range, read] : pending) setup_.reader.redirect(read);
       std::ranges::for_each(ahead, hint);
+    }
+    if (const commit::MapStamp latest = setup_.reader.map_stamp(); std::exchange(map, latest) != latest) {
+      for (auto& [range, read] : pending) setup_.reader.redirect(read);
     }
     while (!rest.empty() && ahead.size() < most_ahead &&
            ahead_bytes < least_ahead_bytes + 2 * consumed.sum(Clock::now()))

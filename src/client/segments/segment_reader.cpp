@@ -22,6 +22,13 @@ Result<Buffer> checked(Result<Buffer> read, const format::FrameRef& range) {
 
 bool has_bytes(Result<Buffer>& read) { return read.ok() && !read.value().empty(); }
 
+/// How badly the node would serve evicted bytes. With only a slow disk it can still pass them on.
+int lag_of(const commit::ClusterMap& map, NodeId node) {
+  const commit::SlowParts slow = map.slow_parts(node);
+  if (!map.up(node) || slow.link || slow.archive) return 2;
+  return slow.disk ? 1 : 0;
+}
+
 /// Why the version of which the coordinator has these records can no longer be read, if that is so.
 Status ending_of(const std::vector<commit::Record>& records) {
   if (records.empty()) return {Errc::lost, "this version was lost, and the store has since been recovered"};
@@ -36,10 +43,10 @@ Status ending_of(const std::vector<commit::Record>& records) {
 NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip) {
   const std::uint64_t hash = format::hash_of(segment);
   const auto map = links.map();
-  std::vector<std::tuple<bool, bool, std::uint64_t, NodeId>> ranking;
+  std::vector<std::tuple<bool, int, bool, std::uint64_t, NodeId>> ranking;
   ranking.reserve(links.size());
   for (NodeId node = 0; node < links.size(); ++node)
-    ranking.emplace_back(!links.usable(node), map->avoided(node), mix(hash + node), node);
+    ranking.emplace_back(!links.usable(node), lag_of(*map, node), map->avoided(node), mix(hash + node), node);
   const auto chosen = ranking.begin() + skip % links.size();
   std::ranges::nth_element(ranking, chosen);
   return std::get<NodeId>(*chosen);
@@ -62,8 +69,9 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
 
 void SegmentReader::start_archived(Pending& pending) {
   const ReadMode& mode = pending.mode;
+  pending.node = owner_of(session_.links, pending.range.segment.id);
   pending.from_node =
-      session_.links.start(owner_of(session_.links, pending.range.segment.id), lane_for(mode.priority),
+      session_.links.start(pending.node, lane_for(mode.priority),
                            protocol::ReadArchived{pending.range, mode.stage, patience_.timeout,
                                                   mode.sharing == Sharing::if_hot, mode.priority});
 }
@@ -77,10 +85,35 @@ bool SegmentReader::finds_evicted(Pending& pending) {
 }
 
 void SegmentReader::redirect(Pending& pending) {
-  if (!pending.from_buffer || !evicted(pending.range.segment.id.pack.txn)) return;
-  pending.from_buffer.reset();
-  pending.buffered.reset();
-  start_archived(pending);
+  if (session_.archive) return;
+  if (!pending.from_buffer) return leave_laggard(pending);
+  if (evicted(pending.range.segment.id.pack.txn)) {
+    pending.from_buffer.reset();
+    pending.buffered.reset();
+    start_archived(pending);
+  } else if (!pending.buffered) {
+    pending.from_buffer->steer();
+  }
+}
+
+void SegmentReader::leave_laggard(Pending& pending) {
+  const Links& links = session_.links;
+  const auto map = links.map();
+  const int lag = lag_of(*map, pending.node);
+  if (lag == 0 || ready_within(pending.from_node, 0ms)) return;
+  if (pending.mode.sharing != Sharing::always) {
+    if (lag_of(*map, owner_of(links, pending.range.segment.id)) < lag) start_archived(pending);
+  } else if (map->slow_parts(pending.node).link && links.prompt(links.next_usable(pending.node))) {
+    start_shared(pending);
+  }
+}
+
+Result<Buffer> SegmentReader::await_node(Pending& pending) {
+  for (Millis waited{0}; !ready_within(pending.from_node, urgent_inquiry); waited += urgent_inquiry) {
+    session_.links.inquire_about(pending.node, std::clamp(waited / 4, urgent_inquiry, idle_inquiry));
+    leave_laggard(pending);
+  }
+  return pending.from_node.get();
 }
 
 void SegmentReader::read_ahead(const format::SegmentRef& segment) {
@@ -102,6 +135,8 @@ void SegmentReader::set_evicted(TxnId txn, bool evicted) {
 
 void SegmentReader::start_shared(Pending& pending) {
   pending.mode.sharing = Sharing::always;
+  if (const NodeId contact = session_.contact(); session_.links.map()->slow_parts(contact).link)
+    session_.move_contact(contact, session_.links.next_usable(session_.links.any_node()));
   pending.node = session_.contact();
   pending.from_node = session_.links.start(
       pending.node, lane_for(pending.mode.priority),
@@ -111,10 +146,10 @@ void SegmentReader::start_shared(Pending& pending) {
 Result<Buffer> SegmentReader::first_try(Pending& pending) {
   Result<Buffer> read = pending.buffered      ? std::move(*pending.buffered)
                         : pending.from_buffer ? pending.from_buffer->finish()
-                                              : await(pending.from_node);
+                                              : await_node(pending);
   if (read.ok() && read.value().empty()) {
     start_shared(pending);
-    read = await(pending.from_node);
+    read = await_node(pending);
   }
   if (!read.ok() && pending.mode.sharing == Sharing::always) session_.leave_contact(pending.node);
   return checked(std::move(read), pending.range);
@@ -134,9 +169,12 @@ Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retr
   const bool may_redirect = round == 0 && read.mode.sharing == Sharing::if_hot;
   const protocol::ReadArchived request{read.range, read.mode.stage, retry.left(), may_redirect,
                                        read.mode.priority};
-  const NodeId owner = owner_of(session_.links, read.range.segment.id, round / 2);
-  Result<Buffer> got =
-      await(session_.links.start(owner, lane_for(read.mode.priority), request, {.silence = retry.silence()}));
+  Pending asked{read.range, read.mode};
+  if (!may_redirect) asked.mode.sharing = Sharing::never;
+  asked.node = owner_of(session_.links, read.range.segment.id, round / 2);
+  asked.from_node =
+      session_.links.start(asked.node, lane_for(read.mode.priority), request, {.silence = retry.silence()});
+  Result<Buffer> got = await_node(asked);
   if (!got.ok()) return got;
   if (got.value().empty()) {
     Pending shared{read.range, read.mode};
@@ -147,7 +185,7 @@ Result<Buffer> SegmentReader::try_archive(const Pending& read, const Retry& retr
   }
   // The owner has checked what it sent, so only its own word shows damage in the archive.
   if (got.code() != Errc::corrupt) return got;
-  return failure(Errc::unavailable, "the bytes from node {} are damaged on their way", owner);
+  return failure(Errc::unavailable, "the bytes from node {} are damaged on their way", asked.node);
 }
 
 Buffer SegmentReader::finish(Pending pending) {

@@ -46,8 +46,11 @@ class SegmentReader {
   Buffer read(const format::FrameRef& range, const ReadMode& mode) { return finish(start(range, mode)); }
   /// Waits for a read that asked the buffer, and returns true if that shows its version to be evicted.
   bool finds_evicted(Pending& pending);
-  /// Starts the read anew if it asked the buffer for a version that has since proved to be evicted.
+  /// Starts the read anew if it asked the buffer for a version that has since proved to be evicted, or a node
+  /// that has since proved slow.
   void redirect(Pending& pending);
+  /// Changes when a node may have.
+  commit::MapStamp map_stamp() const { return session_.links.map()->stamp; }
   /// Has the owner of an evicted segment stage it, if there is room. Waits for nothing.
   void read_ahead(const format::SegmentRef& segment);
 
@@ -57,6 +60,9 @@ class SegmentReader {
   Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
   void start_archived(Pending& pending);
   void start_shared(Pending& pending);
+  /// Asks another node instead of the one that has been asked, if that one lags and the other does not.
+  void leave_laggard(Pending& pending);
+  Result<Buffer> await_node(Pending& pending);
   TxnId version_or(TxnId owner) const { return version_ == TxnId::none ? owner : version_; }
   bool evicted(TxnId txn);
   void set_evicted(TxnId txn, bool evicted);

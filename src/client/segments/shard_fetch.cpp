@@ -56,6 +56,7 @@ ShardFetch::ShardFetch(Links& links, const format::FrameRef& range, const FetchO
   }
   if (std::ranges::count_if(shards_, [](const Shard& shard) { return !shard.wanted.empty(); }) > 1)
     whole_ = Buffer::allocate(range.length);
+  avoid_slow();
   plan();
 }
 
@@ -70,6 +71,7 @@ ShardFetch::Span ShardFetch::missing() const {
 bool ShardFetch::stop_avoiding() {
   if (std::ranges::none_of(shards_, &Shard::avoided)) return false;
   for (Shard& shard : shards_) shard.avoided = false;
+  last_resort_ = true;
   return true;
 }
 
@@ -77,7 +79,7 @@ bool ShardFetch::plan() {
   const Span rebuilt = missing();
   const std::uint32_t needed = rebuilt.empty() ? 0 : range_.segment.placement.data_shards();
   if (std::ranges::count_if(shards_, [](const Shard& shard) { return !shard.out(); }) < needed)
-    return stop_avoiding() && plan();
+    return !too_many_gone() && stop_avoiding() && plan();
   // Shards that are wanted for their own sake, or already asked for, are the cheapest helpers.
   std::uint32_t helpers = 0;
   for (const bool involved : {true, false}) {
@@ -110,28 +112,55 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
                     : links_.start(node, lane_for(options_.priority), request, wait, {}, place);
 }
 
+NodeId ShardFetch::holder_of(const Shard& shard) const {
+  return map_->holders(range_.segment, &shard - shards_.data())[shard.holder];
+}
+
+bool ShardFetch::avoid_slow() {
+  const auto map = links_.map();
+  if (last_resort_ || std::exchange(steered_by_, map->stamp) == map->stamp) return false;
+  bool avoided = false;
+  for (Shard& shard : shards_) {
+    if (shard.out() || (map->up(holder_of(shard)) && !map->slow(holder_of(shard)))) continue;
+    if (!shard.asked.empty() && !shard.awaited()) continue;
+    if (std::ranges::count_if(shards_, &Shard::out) >= limits::parity_shards) break;
+    avoided = shard.avoided = true;
+    links_.inquire_about(holder_of(shard), idle_inquiry);
+  }
+  return avoided;
+}
+
+void ShardFetch::steer() {
+  if (avoid_slow()) plan();
+}
+
 // A node that lives but whose disk hangs or crawls gives signs of life, so silence does not find it.
 bool ShardFetch::avoid_straggler() {
-  const auto pending = [](const Shard& shard) {
-    return !shard.out() && shard.reply.valid() && shard.reply.wait_for(0ms) != std::future_status::ready;
-  };
-  if (hedged_) return false;
   const Instant began = Clock::now();
-  while (std::ranges::count_if(shards_, pending) > 1) {
-    if (const auto one = std::ranges::find_if(shards_, pending); one != shards_.end())
-      ready_within(one->reply, 20ms);
+  for (Instant given_up = Instant::max(); !avoid_slow();) {
+    const auto awaited = std::ranges::count_if(shards_, &Shard::awaited);
+    const auto first = std::ranges::find_if(shards_, &Shard::awaited);
+    if (first == shards_.end()) return false;
+    const auto waited = std::chrono::ceil<Millis>(Clock::now() - began);
+    if (waited > urgent_inquiry)
+      links_.inquire_about(holder_of(*first), awaited > limits::parity_shards
+                                                  ? idle_inquiry
+                                                  : std::clamp(waited / 4, urgent_inquiry, idle_inquiry));
+    if (awaited == 1 && !hedged_ && given_up == Instant::max()) {
+      // With no other shard to compare it with, a bulk read may simply be waiting for its turn.
+      const bool alone =
+          std::ranges::count_if(shards_, [](const Shard& shard) { return shard.reply.valid(); }) == 1;
+      const Millis grace =
+          alone && options_.priority != Priority::small_read ? lone_bulk_grace : straggler_grace;
+      // Reading around it would take a reply's usual time at least, and on a full link far more.
+      const Millis usual = options_.priority == Priority::small_read ? 0ms : links_.bulk_replies().usual();
+      given_up = after(grace + 3 * usual + waited);
+    }
+    if (!ready_within(first->reply, std::clamp(waited / 4, 20ms, 100ms)) && Clock::now() >= given_up) {
+      hedged_ = first->avoided = true;
+      break;
+    }
   }
-  const auto last = std::ranges::find_if(shards_, pending);
-  if (last == shards_.end()) return false;
-  // With no other shard to compare it with, a bulk read may simply be waiting for its turn.
-  const bool alone =
-      std::ranges::count_if(shards_, [](const Shard& shard) { return shard.reply.valid(); }) == 1;
-  const Millis grace = alone && options_.priority != Priority::small_read ? lone_bulk_grace : straggler_grace;
-  // Reading around it would take a reply's usual time at least, and on a full link far more.
-  const Millis usual = options_.priority == Priority::small_read ? 0ms : links_.bulk_replies().usual();
-  if (ready_within(last->reply, grace + 3 * usual + std::chrono::ceil<Millis>(Clock::now() - began)))
-    return false;
-  hedged_ = last->avoided = true;
   return true;
 }
 
@@ -231,11 +260,13 @@ Buffer ShardFetch::assemble() const {
   return whole;
 }
 
+bool ShardFetch::too_many_gone() const {
+  return std::ranges::count_if(shards_, [](const Shard& shard) { return surely_gone(shard.failure.code); }) >
+         limits::parity_shards;
+}
+
 Status ShardFetch::explain() const {
-  const auto gone =
-      std::ranges::count_if(shards_, [](const Shard& shard) { return surely_gone(shard.failure.code); });
-  if (gone > limits::parity_shards)
-    return {Errc::not_found, "too few of a segment's shards are left in the buffer"};
+  if (too_many_gone()) return {Errc::not_found, "too few of a segment's shards are left in the buffer"};
   const auto unsure = std::ranges::find_if(
       shards_, [](const Shard& shard) { return !shard.failure.ok() && !surely_gone(shard.failure.code); });
   if (unsure == shards_.end()) return {Errc::corrupt, "no set of a segment's shards gives the right bytes"};

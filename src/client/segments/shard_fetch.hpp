@@ -34,6 +34,8 @@ class ShardFetch {
   /// nodes that answered prove that too few shards are left, with Corrupt if no set of them is right, and
   /// otherwise with Unavailable.
   Result<Buffer> finish();
+  /// Reads around the nodes that a newer map calls slow or down. Waits for nothing.
+  void steer();
   /// Whether any node had a shard of the segment.
   bool found_any() const;
 
@@ -51,13 +53,16 @@ class ShardFetch {
     Span wanted;
     Span asked;
     std::size_t holder = 0;  ///< Which of the slot's nodes is being tried.
-    bool avoided = false;    ///< Its node is thought to be down, so it is a last resort.
+    bool avoided = false;    ///< Its node is thought to be down or slow, so it is a last resort.
     std::future<Result<Buffer>> reply;
     Buffer bytes;
     Status failure;
     bool left_out = false;  ///< Of the set that is being tried.
 
     bool out() const { return avoided || left_out || !failure.ok(); }
+    bool awaited() const {
+      return !out() && reply.valid() && reply.wait_for(0ms) != std::future_status::ready;
+    }
   };
 
   /// The span that must be rebuilt from other shards.
@@ -65,6 +70,9 @@ class ShardFetch {
   /// Asks for whatever is still needed. False if that cannot be enough.
   bool plan();
   void ask(std::uint32_t index, Span span);
+  NodeId holder_of(const Shard& shard) const;
+  /// Gives up the wanted or awaited shards of such nodes, as far as parity allows. Returns whether it did.
+  bool avoid_slow();
   /// Waits for the replies, unless one is far later than the rest. Returns whether it gave that one up.
   bool avoid_straggler();
   /// Waits for all replies. Returns whether none was a failure.
@@ -74,6 +82,7 @@ class ShardFetch {
   Buffer search();
   /// Makes the avoided shards a last resort. False if there are none.
   bool stop_avoiding();
+  bool too_many_gone() const;
   Status explain() const;
 
   Links& links_;
@@ -82,8 +91,10 @@ class ShardFetch {
   const std::shared_ptr<const commit::ClusterMap> map_;
   std::vector<Shard> shards_;
   Buffer whole_;  ///< If the range lies in several shards, their replies arrive here, side by side.
+  commit::MapStamp steered_by_;
   bool redirected_ = false;
-  bool hedged_ = false;  ///< Only one straggler is given up, so a busy cluster is not read twice.
+  bool last_resort_ = false;  ///< It needs the shards that it had avoided.
+  bool hedged_ = false;       ///< Only one straggler is given up, so a busy cluster is not read twice.
 };
 
 }  // namespace cairn::client

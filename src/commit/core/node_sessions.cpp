@@ -51,8 +51,15 @@ NodeSessions::Arrival NodeSessions::arrive(const Batch& batch, Millis now) {
       return std::tuple(facts.capacity_bytes, facts.out_of_space, facts.disk_stalled);
     };
     if (use_of(node.facts) != use_of(*batch.facts)) ++resizings_;
+    const bool verdict = batch.facts->slow != node.facts.slow;
     node.facts = *batch.facts;
-    ruling(batch.node);
+    if (now - usual_at_ >= timing::node_beat || verdict) {
+      const LiveFacts live = live_facts();
+      usual_ = usual_paces(live);
+      usual_at_ = now;
+      mark_slow_nodes(live, map_);
+    }
+    ruling(batch.node).usual = usual_;
     refresh(batch.node);
   }
   if (map_.up(batch.node)) node.last_up = now;
@@ -125,6 +132,12 @@ void NodeSessions::choose_nodes() {
   const bool changed = std::exchange(chosen_at_, shape()) != shape();
   if (changed) set_stalled_node_aside();
   if (changed) avoid_nodes();
+}
+
+LiveFacts NodeSessions::live_facts() const {
+  LiveFacts facts(nodes_.size());
+  for (NodeId id = 0; id < nodes_.size(); ++id) facts[id] = map_.up(id) ? &nodes_[id].facts : nullptr;
+  return facts;
 }
 
 std::vector<NodeId> NodeSessions::up_nodes() const {

@@ -5,6 +5,7 @@
 
 #include "commit/core/node_use.hpp"
 #include "commit/core/reply_gate.hpp"
+#include "commit/core/slow_nodes.hpp"
 #include "commit/core/update_queue.hpp"
 #include "commit/protocol/messages.hpp"
 
@@ -124,6 +125,7 @@ class NodeSessions {
   void refresh(NodeId node);
   void set_stalled_node_aside();
   void avoid_nodes();
+  LiveFacts live_facts() const;
   bool impaired(NodeId node) const { return !map_.up(node) || nodes_[node].facts.out_of_space; }
   std::vector<SizedNode> sized(const std::vector<NodeId>& nodes) const;
 
@@ -139,6 +141,8 @@ class NodeSessions {
   Millis last_stored_{0};
   Millis last_mended_{0};
   Millis fills_shared_{0};
+  Paces usual_;
+  Millis usual_at_{0};
   bool was_serving_ = false;
 };
 

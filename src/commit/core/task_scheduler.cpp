@@ -14,6 +14,8 @@ constexpr std::size_t portions_at_once = 2;
 // Nodes repair at uneven rates, so even a small table is dealt in rounds, and the faster ones take more.
 constexpr std::uint64_t least_round_bytes = 20 * MiB;
 constexpr std::uint64_t most_rounds = 8;
+constexpr std::uint32_t most_pieces_of_a_share = 16;
+constexpr std::uint32_t failures_before_last_resort = 3;
 
 std::size_t stretches_for(std::uint64_t segments, std::size_t nodes) {
   return nodes * std::min(divide_up(segments, nodes * least_stretch_segments), most_stretches_per_node);
@@ -33,19 +35,43 @@ void TaskScheduler::Running::release() {
 }
 
 TaskScheduler::Handle TaskScheduler::start(Task task, std::optional<NodeId> preferred) {
-  for (std::uint32_t tried = 0; !preferred || !roster_.map().up(*preferred); ++tried) {
-    if (tried == roster_.size()) return nullptr;
+  Entry entry{0, task.index(), needs_archive(task)};
+  const bool choosy = failures_in_a_row_.at(entry.kind) < failures_before_last_resort;
+  for (std::uint32_t tried = 0;; ++tried) {
+    entry.node = preferred.value_or(0);
+    entry.last_resort = is_slow(entry);
+    const bool passed_over = entry.last_resort && choosy && tried <= roster_.size();
+    if (preferred && roster_.map().up(entry.node) && !passed_over) break;
+    if (tried == 2 * roster_.size()) return nullptr;
     preferred = last_node_ = (last_node_ + 1) % roster_.size();
   }
-  tasks_[++last_id_] = {*preferred};
-  roster_.ruling(*preferred).started.emplace_back(last_id_, std::move(task));
+  tasks_[++last_id_] = entry;
+  roster_.ruling(entry.node).started.emplace_back(last_id_, std::move(task));
   return std::make_unique<Running>(*this, last_id_);
 }
 
 void TaskScheduler::finish(NodeId node, TaskId id, TaskResult result) {
   const auto found = tasks_.find(id);
   if (found == tasks_.end() || found->second.node != node || found->second.result) return;
+  std::uint32_t& failures = failures_in_a_row_.at(found->second.kind);
+  failures = result.status.ok() ? 0 : failures + 1;
   found->second.result = std::move(result);
+}
+
+// A task's shards lie on all nodes, so its own node's disk matters no more than another's.
+bool TaskScheduler::is_slow(const Entry& entry) const {
+  const SlowParts slow = roster_.map().slow_parts(entry.node);
+  return slow.link || (slow.archive && entry.needs_archive);
+}
+
+void TaskScheduler::recall_from_slow_nodes() {
+  if (std::exchange(recalled_by_, roster_.map().stamp) == roster_.map().stamp) return;
+  for (auto& [id, entry] : tasks_) {
+    if (entry.result || entry.last_resort || !is_slow(entry)) continue;
+    entry.recalled = true;
+    entry.result = {.status = failure(Errc::unavailable, "node {} is slow", entry.node), .abandoned = true};
+    roster_.ruling(entry.node).cancelled.push_back(id);
+  }
 }
 
 void TaskScheduler::fail_all_on(NodeId node) {
@@ -96,7 +122,18 @@ Portion Spread::portion(std::uint32_t number) const {
                        : Portion{root_, number, portions_};
 }
 
+void Spread::split(Lane& lane) {
+  if (!lane.drains || in_stretches_ || lane.pieces > 1) return;
+  lane.pieces = std::min(portions_, most_pieces_of_a_share);
+  for (std::uint32_t piece = 1; piece < lane.pieces; ++piece, ++more_pieces_)
+    lanes_.push_back({.portion = lane.portion, .piece = piece, .pieces = lane.pieces});
+}
+
 void Spread::collect(Lane& lane, Millis now) {
+  if (lane.task->recalled()) {
+    lane.task.reset();
+    return split(lane);
+  }
   const TaskResult& result = *lane.task->result();
   lane.trouble = result.status;
   lane.retry_at = now + (result.status.code == Errc::lost ? timing::repair_retry : timing::task_retry);
@@ -110,15 +147,23 @@ void Spread::collect(Lane& lane, Millis now) {
 }
 
 bool Spread::advance(TaskScheduler& board, Millis now, Millis rest) {
-  for (Lane& lane : lanes_) {
+  // NOLINTNEXTLINE(modernize-loop-convert): a split adds lanes.
+  for (std::size_t number = 0; number < lanes_.size(); ++number) {
+    Lane& lane = lanes_[number];
     if (lane.task && lane.task->result()) collect(lane, now);
     if (!lane.portion && !all_started()) lane.portion = dealt_++;
     const bool first_try = lane.trouble.ok();
     if (!lane.portion || lane.task || (!first_try && now < lane.retry_at + rest)) continue;
-    lane.task = board.start(make_(portion(*lane.portion)), first_try ? lane.node : std::nullopt);
+    Task task = make_(portion(*lane.portion));
+    if (auto* share = std::get_if<DrainTask>(&task)) {
+      lane.drains = true;
+      share->piece = lane.piece;
+      share->pieces = lane.pieces;
+    }
+    lane.task = board.start(std::move(task), first_try ? lane.node : std::nullopt);
     if (lane.task && !lane.node) lane.node = lane.task->node();
   }
-  return done_ == portions_;
+  return done_ == portions_ + more_pieces_;
 }
 
 void Spread::release() {

@@ -1,6 +1,8 @@
 // Work that the coordinator hands to nodes.
 #pragma once
 
+#include <array>
+#include <deque>
 #include <functional>
 #include <memory>
 
@@ -22,6 +24,8 @@ class TaskScheduler {
     /// Unavailable if its node went out of touch.
     const std::optional<TaskResult>& result() const { return board_.tasks_.at(id_).result; }
     NodeId node() const { return board_.tasks_.at(id_).node; }
+    /// Whether it has failed only because its node turned slow.
+    bool recalled() const { return board_.tasks_.at(id_).recalled; }
     /// Lets a held task go on.
     void release();
 
@@ -33,21 +37,32 @@ class TaskScheduler {
 
   explicit TaskScheduler(NodeSessions& roster) : roster_(roster) {}
 
-  /// Runs it on `preferred` if that is up, or else on each node in turn. Null if none is up.
+  /// Runs it on `preferred` if that is up, or else on each node in turn. Null if none is up. It passes over
+  /// the nodes that are slow at such work, unless that keeps failing on the others.
   Handle start(Task task, std::optional<NodeId> preferred = {});
   void finish(NodeId node, TaskId id, TaskResult result);
   void fail_all_on(NodeId node);
+  /// Fails the tasks whose nodes have turned slow, as if those had gone out of touch.
+  void recall_from_slow_nodes();
 
  private:
   struct Entry {
     NodeId node = 0;
+    std::size_t kind = 0;
+    bool needs_archive = false;
+    bool last_resort = false;  ///< Its node was slow from the start.
+    bool recalled = false;
     std::optional<TaskResult> result;
   };
+
+  bool is_slow(const Entry& entry) const;
 
   NodeSessions& roster_;
   std::map<TaskId, Entry> tasks_;
   TaskId last_id_ = 0;
   NodeId last_node_ = 0;
+  std::array<std::uint32_t, std::variant_size_v<Task>> failures_in_a_row_{};
+  MapStamp recalled_by_;
 };
 
 /// A drain, repair, check or sweep of one version, cut into portions for many nodes. A portion that fails is
@@ -74,7 +89,7 @@ class Spread {
   std::size_t lanes() const { return lanes_.size(); }
   bool all_started() const { return dealt_ == portions_; }
   /// Whether three quarters of the last portions have succeeded.
-  bool mostly_done() const { return (portions_ - done_) * std::size_t{4} <= lanes_.size(); }
+  bool mostly_done() const { return (portions_ + more_pieces_ - done_) * std::size_t{4} <= lanes_.size(); }
   /// The latest failure of a portion that has not succeeded since; Lost before any other.
   Status trouble() const;
   /// Whether that is the latest failure of any such portion.
@@ -92,16 +107,22 @@ class Spread {
     std::optional<NodeId> node;  ///< Where each is tried first.
     Status trouble;
     Millis retry_at{0};
+    bool drains = false;
+    std::uint32_t piece = 0;
+    std::uint32_t pieces = 1;
   };
 
   Portion portion(std::uint32_t number) const;
   void collect(Lane& lane, Millis now);
+  /// Cuts its share into pieces, so that no node has to send two shares.
+  void split(Lane& lane);
 
   format::FrameRef root_;
   MakeTask make_;
   bool in_stretches_;
   std::uint32_t portions_;
-  std::vector<Lane> lanes_;
+  std::deque<Lane> lanes_;
+  std::uint32_t more_pieces_ = 0;
   std::uint32_t dealt_ = 0;
   std::uint32_t done_ = 0;
   HoldingSet holdings_;

@@ -18,8 +18,8 @@ void sort_largest_first(std::vector<Pack>& packs) {
 
 }  // namespace
 
-DrainShare::DrainShare(const DrainTask& task) : share_(task.share) {
-  if (task.share >= task.shares || task.shares > limits::nodes)
+DrainShare::DrainShare(const DrainTask& task) : share_(task.share), piece_(task.piece), pieces_(task.pieces) {
+  if (task.share >= task.shares || task.shares > limits::nodes || piece_ >= pieces_)
     fail(Errc::invalid, "a drain has no share {} of {}", task.share, task.shares);
   loads_.resize(task.shares);
 }
@@ -35,7 +35,9 @@ void DrainShare::add(const format::SegmentRef& segment) {
 std::vector<Pack> DrainShare::finish() {
   deal();
   sort_largest_first(own_);
-  return std::move(own_);
+  std::vector<Pack> piece;
+  for (std::size_t i = piece_; i < own_.size(); i += pieces_) piece.push_back(std::move(own_[i]));
+  return piece;
 }
 
 void DrainShare::deal() {

@@ -23,6 +23,8 @@ class DrainShare {
   void deal();
 
   std::uint32_t share_;
+  std::uint32_t piece_;
+  std::uint32_t pieces_;
   std::vector<std::uint64_t> loads_;
   std::vector<Pack> undealt_;
   std::vector<Pack> own_;

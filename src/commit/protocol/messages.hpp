@@ -5,6 +5,7 @@
 #include "base/credential.hpp"
 #include "commit/protocol/cluster_map.hpp"
 #include "commit/protocol/high_water.hpp"
+#include "commit/protocol/paces.hpp"
 #include "commit/protocol/rank_bits.hpp"
 #include "commit/protocol/timing.hpp"
 #include "format/index.hpp"
@@ -205,6 +206,9 @@ struct DrainTask {
   bool held = false;
   bool first_try = false;     ///< None of its packs can be in the archive, so it need not look.
   std::uint64_t log_end = 0;  ///< See SweepTask.
+  /// Of the share's packs, it takes that one and every `pieces`th after it.
+  std::uint32_t piece = 0;
+  std::uint32_t pieces = 1;
 };
 
 /// Appends the records to the archive's log, at or after `position`.
@@ -286,6 +290,10 @@ struct SweepTask {
 using TaskId = std::uint64_t;
 using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask, AuditTask, CheckTask>;
 
+inline bool needs_archive(const Task& task) {
+  return !std::holds_alternative<BuildTask>(task) && !std::holds_alternative<RepairTask>(task);
+}
+
 struct TaskResult {
   /// From a build, Invalid is a duplicate key. From a repair or drain, Lost is a segment beyond repair.
   Status status;
@@ -348,6 +356,8 @@ struct NodeFacts {
   std::uint64_t committed_damage = 0;  ///< The part of `damage` that it knows to be of committed versions.
   bool disk_stalled = false;           ///< A call to one of its disks hangs.
   Evicting evicting;
+  Paces paces;
+  SlowParts slow;  ///< By its own judgement.
 
   /// Changes when shards are found bad that may be an open version's.
   std::uint64_t open_damage() const { return damage - committed_damage; }
@@ -440,8 +450,9 @@ struct NodeUpdate {
   bool listed = false;  ///< With this, the session has had every unpersisted version in `committed`.
   /// All the transactions that it may not evict, whatever their fates, as the archive has lost their packs.
   std::optional<std::vector<TxnId>> kept;
-  Millis clock{0};          ///< The coordinator's.
-  bool uncompared = false;  ///< See doubts.hpp.
+  Millis clock{0};             ///< The coordinator's.
+  bool uncompared = false;     ///< See doubts.hpp.
+  std::optional<Paces> usual;  ///< The nodes' medians, in answer to a heartbeat.
 };
 
 }  // namespace cairn::commit

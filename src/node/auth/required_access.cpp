@@ -69,6 +69,7 @@ RequiredAccess demand_of(std::uint16_t type) {
     case Evict::type:
       return {Access::write, txn_of<Evict>};
     case GetStatus::type:
+    case GetMap::type:
     case GetAuthority::type:
     // The gate looks inside the rest.
     case ListHeld::type:

@@ -23,7 +23,7 @@ void RelayHost::feed(const Event& event) {
 }
 
 RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, OutcomeHandler& housekeeper,
-                     MapStore& registry, const StallWatch& stalls, net::Router& router,
+                     MapStore& registry, const StallWatch& stalls, PaceWatch& pace, net::Router& router,
                      std::function<std::string()> problem)
     : node_(node),
       shelf_(shelf),
@@ -31,6 +31,7 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
       housekeeper_(housekeeper),
       registry_(registry),
       stalls_(stalls),
+      pace_(pace),
       problem_(std::move(problem)),
       relay_(node.self, node.boot, node.config.lease) {
   router.on_notice<commit::ReportNotice>(
@@ -59,6 +60,7 @@ void RelayHost::follow(const protocol::Announce& announce) {
     relay_.follow(announce.term);
     const auto hear = [this](const net::Incoming& message) {
       auto ruling = serial::decode<commit::NodeUpdate>(message.head);
+      if (ruling.usual) pace_.hear(*ruling.usual);
       feed([&] { relay_.receive(std::move(ruling)); });
     };
     channel_ = node_.links().connect(coordinator_, {hear});
@@ -116,6 +118,7 @@ void RelayHost::run(const std::stop_token& stop) {
       lock.unlock();
       if (due) facts = housekeeper_.facts();
       if (facts) facts->disk_stalled = stalls_.stalled();
+      if (facts) pace_.look(*facts);
       if (alone) problem = problem_();
       lock.lock();
     }

@@ -3,6 +3,7 @@
 
 #include "commit/relay.hpp"
 #include "node/identity/map_store.hpp"
+#include "node/pace/pace_watch.hpp"
 #include "node/shards/outcome_handler.hpp"
 #include "node/shards/stall_watch.hpp"
 #include "node/tasks/task_runner.hpp"
@@ -22,7 +23,7 @@ class RelayHost {
 
   /// `problem` says why there is no coordinator, for writers that ask.
   RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, OutcomeHandler& housekeeper,
-            MapStore& registry, const StallWatch& stalls, net::Router& router,
+            MapStore& registry, const StallWatch& stalls, PaceWatch& pace, net::Router& router,
             std::function<std::string()> problem);
 
   void start() {
@@ -52,6 +53,7 @@ class RelayHost {
   OutcomeHandler& housekeeper_;
   MapStore& registry_;
   const StallWatch& stalls_;
+  PaceWatch& pace_;
   const std::function<std::string()> problem_;
 
   mutable std::mutex mutex_;

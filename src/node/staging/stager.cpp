@@ -1,6 +1,7 @@
 #include "node/staging/stager.hpp"
 
 #include "archive/log.hpp"
+#include "base/gauge.hpp"
 #include "format/frame.hpp"
 #include "node/common/budget_wait.hpp"
 #include "node/shards/staged_copies.hpp"
@@ -203,9 +204,18 @@ Buffer Stager::download(const format::FrameRef& range, const archive::Patience& 
                         const std::function<void()>& before_memory) {
   check(range);
   Buffer record;
+  std::optional<Gauge::Busy> busy(Way::archive_read);
+  std::uint64_t counted = 0;
+  const auto count = [&](std::uint64_t bytes) {
+    if (bytes > counted) Gauge::of(Way::archive_read).moved(bytes - std::exchange(counted, bytes));
+  };
+  archive::Patience gauged = patience;
+  gauged.on_progress = [&](std::uint64_t bytes) { count(bytes), patience.on_progress(bytes); };
   const auto memory = [&] {
     if (record.empty()) {
+      busy.reset();
       before_memory();
+      busy.emplace(Way::archive_read);
       record = Buffer::allocate(format::shard_header_bytes + range.length);
     }
     return payload_of(record);
@@ -216,14 +226,19 @@ Buffer Stager::download(const format::FrameRef& range, const archive::Patience& 
     if (!weak.expired()) watch_.doubt();
   });
   const Instant began = Clock::now();
-  const auto got = attempt([&] { client::download(*node_.archive, range, memory, patience); });
+  const auto got = attempt([&] { client::download(*node_.archive, range, memory, gauged); });
+  busy.reset();
+  if (got.ok()) count(range.length);
   unanswered_ = got.code() == Errc::unavailable;
   if (got.code() != Errc::unavailable) impatience_.heard();
   if (got.ok() && Clock::now() - began < usual_patience / 2) longest_patience_ = usual_patience;
   if (got.ok()) return record;
   if (got.code() == Errc::unavailable) {
     watch_.doubt();
-    if (Clock::now() - began >= patience.without_progress && patience.without_progress >= usual_patience)
+    // Only a late first byte earns more time. A transfer that stops midway may wait two minutes for TCP to
+    // resend.
+    if (counted <= archive::longest_error_bytes && Clock::now() - began >= patience.without_progress &&
+        patience.without_progress >= usual_patience)
       longest_patience_ = std::min(2 * patience.without_progress, utmost_patience);
   } else {
     // The reader would take a refusal or an absence as the archive's word.

@@ -81,6 +81,16 @@ bool ArchiveWatch::others_reach_it() {
   return std::ranges::any_of(replies, [](auto& reply) { return reply.get().ok(); });
 }
 
+bool ArchiveWatch::answers_only_others() {
+  if (log_end_ <= 1 && !learn_log_end()) return false;
+  const Instant began = Clock::now();
+  if (!others_reach_it()) return false;
+  const Millis patience = others_patience / 2 + 3 * std::chrono::ceil<Millis>(Clock::now() - began);
+  const auto probe = attempt([&] { demand_log_end(*node_.archive, log_end_, {patience, node_.stop()}); });
+  if (!probe.ok()) doubt();
+  return probe.code() == Errc::unavailable;
+}
+
 void ArchiveWatch::set(Fault fault) {
   const std::lock_guard lock(mutex_);
   if (node_.stop().stop_requested()) return;

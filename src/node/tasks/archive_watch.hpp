@@ -25,13 +25,16 @@ class ArchiveWatch {
   void demand_usable() const;
   /// Stops when a fault is found, or the node stops.
   std::stop_token until_fault() const;
+  /// Whether the archive answers another node within a second.
+  bool others_reach_it();
+  /// A quick guess at a fault, which it then looks for.
+  bool answers_only_others();
   void stop();
 
  private:
   void run(const std::stop_token& stop);
   bool learn_log_end();
   Fault find_fault();
-  bool others_reach_it();
   void set(Fault fault);
 
   Resources& node_;
@@ -40,7 +43,7 @@ class ArchiveWatch {
 
   std::mutex looking_;
   Instant next_look_;
-  std::uint64_t log_end_ = 0;  ///< As the coordinator last said.
+  std::atomic<std::uint64_t> log_end_ = 0;  ///< As the coordinator last said.
 
   mutable std::mutex mutex_;
   Fault fault_;

@@ -69,7 +69,7 @@ void PackReader::ask_ahead() {
     // A missing shard is rebuilt from all the others, which must not be sent twice.
     for (std::uint32_t shard = unasked_shard_; shard < shards; ++shard) {
       const auto holders = map->holders(segment, shard);
-      if (holders.empty() || !links_.usable(holders.front())) return;
+      if (holders.empty() || !links_.prompt(holders.front())) return;
     }
     const std::uint32_t length =
         std::min(segment.shard_bytes(), segment.length - unasked_shard_ * segment.shard_bytes());

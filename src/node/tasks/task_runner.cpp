@@ -25,7 +25,7 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
   Pool& pool = pool_for(task);
   pool.run([this, id, signals, task = std::move(task), done = std::move(done)] {
     const std::stop_source& source = signals.work;
-    auto result = attempt([&] { return run(task, signals); });
+    auto result = attempt([&] { return run_until_fault(task, signals); });
     const Status status = result.ok() ? result.value().status : result.failure();
     if (!status.ok() && !source.stop_requested()) {
       watch_.doubt();
@@ -45,6 +45,19 @@ Pool& TaskRunner::pool_for(const commit::Task& task) {
     return build->base ? builds_on_base_ : builds_;
   if (std::holds_alternative<commit::RepairTask>(task)) return mendings_;
   return std::holds_alternative<commit::PublishTask>(task) || is_look(task) ? publications_ : others_;
+}
+
+// A request to an archive that has fallen silent would wait for most of a minute.
+commit::TaskResult TaskRunner::run_until_fault(const commit::Task& task, const Signals& signals) {
+  if (!commit::needs_archive(task)) return run(task, signals);
+  Signals own = signals;
+  own.work = {};
+  const auto end = [&own] { own.work.request_stop(); };
+  const std::stop_callback cancelled(signals.work.get_token(), end);
+  const std::stop_callback cut_off(watch_.until_fault(), end);
+  auto result = attempt([&] { return run(task, own); });
+  if (result.code() == Errc::unavailable) watch_.demand_usable();
+  return std::move(result.value());
 }
 
 commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& signals) {

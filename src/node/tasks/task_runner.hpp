@@ -36,6 +36,7 @@ class TaskRunner {
   };
 
   Pool& pool_for(const commit::Task& task);
+  commit::TaskResult run_until_fault(const commit::Task& task, const Signals& signals);
   commit::TaskResult run(const commit::Task& task, const Signals& signals);
 
   Resources& node_;

@@ -112,6 +112,23 @@ TEST_F(Fetch, OnlyTheWantedBytesAreAskedFor) {
   EXPECT_THAT(take_asked_bytes(), testing::ElementsAre(0, 10, 20, 0, 0, 0, 0));
 }
 
+TEST_F(Fetch, ASlowNodeIsAskedOnlyIfItIsNeeded) {
+  map.nodes[1].slow.disk = true;
+  publish();
+  EXPECT_TRUE(reads(0, length));
+  EXPECT_EQ(take_asked_bytes()[1], 0);
+  replies[0] = replies[2] = Reply::missing;
+  EXPECT_TRUE(reads(0, length));
+}
+
+TEST_F(Fetch, NodesThatTurnSlowAreNotWaitedFor) {
+  replies[0] = replies[3] = Reply::none;
+  ShardFetch fetch = start(0, length);
+  map.nodes[0].slow.link = map.nodes[3].slow.disk = true;
+  publish();
+  EXPECT_EQ(text_of(fetch.finish().value()), text_of(whole));
+}
+
 TEST_F(Fetch, AnyRangeSurvivesTheLossOfAnyTwoShards) {
   const std::vector<std::uint32_t> edges = {0, 1, shard_bytes, shard_bytes + 7, 3 * shard_bytes - 1, length};
   for (NodeId first = 0; first < width; ++first) {

@@ -1,0 +1,83 @@
+#include "node/pace/pace_record.hpp"
+
+#include <algorithm>
+
+#include "base/limits.hpp"
+
+namespace cairn::node {
+namespace {
+
+constexpr std::size_t kept_readings = 5s / PaceRecord::period;
+// The time of fewer says more about delays than about a rate.
+constexpr std::uint64_t telling_bytes = 2 * MiB;
+
+}  // namespace
+
+std::uint64_t bytes_beside(Way way) {
+  if (way == Way::link_in) return Gauge::of(Way::archive_read).read().bytes;
+  return way == Way::link_out ? Gauge::of(Way::archive_write).read().bytes : 0;
+}
+
+bool far_behind(const commit::WayPace& own, const commit::WayPace& usual) {
+  return own.bytes_per_s * slow_factor * std::max(own.transfers, usual.transfers) <
+         usual.bytes_per_s * own.transfers;
+}
+
+void PaceRecord::add(const Gauge::Reading& reading, std::uint64_t beside, Instant now) {
+  entries_.push_back({reading, beside, now});
+  if (entries_.size() > kept_readings) entries_.pop_front();
+}
+
+std::chrono::microseconds PaceRecord::busy(std::size_t from, std::size_t to) const {
+  const auto time = static_cast<std::int32_t>(entries_[to].reading.busy_us - entries_[from].reading.busy_us);
+  return std::chrono::microseconds(std::max(time, 1));
+}
+
+std::uint64_t PaceRecord::bytes(std::size_t from, std::size_t to) const {
+  return entries_[to].reading.bytes - entries_[from].reading.bytes;
+}
+
+commit::WayPace PaceRecord::pace(std::size_t from, std::size_t to) const {
+  commit::WayPace pace{bytes(from, to) * 1'000'000 / busy(from, to).count()};
+  while (from++ < to) pace.transfers = std::max(pace.transfers, entries_[from].reading.transfers);
+  return pace;
+}
+
+std::uint64_t PaceRecord::bytes_per_s(Millis time) const {
+  if (entries_.size() < 2) return 0;
+  const std::size_t to = entries_.size() - 1;
+  const std::size_t from = to - std::min<std::size_t>(time / period, to);
+  return (bytes(from, to) + entries_[to].beside - entries_[from].beside) * 1000 /
+         std::max<std::int64_t>((entries_[to].at - entries_[from].at) / 1ms, 1);
+}
+
+std::optional<commit::WayPace> PaceRecord::under_load(Millis time) const {
+  const std::size_t periods = time / period;
+  if (entries_.size() <= periods) return std::nullopt;
+  const std::size_t to = entries_.size() - 1;
+  const std::size_t from = to - periods;
+  if (4 * busy(from, to) < 3 * (entries_[to].at - entries_[from].at)) return std::nullopt;
+  return commit::WayPace{bytes_per_s(time), pace(from, to).transfers};
+}
+
+std::optional<commit::WayPace> PaceRecord::best() const {
+  std::optional<commit::WayPace> best;
+  for (std::size_t from = 0, to = 1; to < entries_.size(); ++to) {
+    if (bytes(from, to) < telling_bytes) continue;
+    const std::uint64_t rate = pace(from, to).bytes_per_s;
+    if (!best || rate > best->bytes_per_s) best = commit::WayPace{rate};
+    from = to;
+  }
+  return best;
+}
+
+std::optional<commit::WayPace> PaceRecord::latest(Millis least_busy) const {
+  if (entries_.empty()) return std::nullopt;
+  const std::size_t to = entries_.size() - 1;
+  for (std::size_t from = to; from-- > 0;) {
+    if (busy(from, to) >= least_busy) return pace(from, to);
+  }
+  return bytes(0, to) >= telling_bytes ? std::optional(pace(0, to)) : std::nullopt;
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,155 @@
+#include "node/pace/trials.hpp"
+
+#include "node/pace/pace_record.hpp"
+
+namespace cairn::node {
+namespace {
+
+// Naps are counted, not time, so a process that has to wait for a core gets longer.
+constexpr Millis trial_time = 400ms;
+constexpr Millis trial_nap = 5ms;
+constexpr Millis peers_patience = 10s;
+// More than a link lets through in a burst.
+constexpr std::uint64_t least_trial_bytes = 768 * KiB;
+constexpr std::size_t gentle_filler_bytes = 4 * KiB;
+constexpr std::size_t most_filler_bytes = 2 * MiB;
+constexpr std::size_t trial_partners = 8;
+// One of them may be slow too.
+constexpr std::size_t compared_peers = 2;
+
+/// Its body is dropped, and the reply has that many bytes.
+struct Filler {
+  static constexpr std::uint16_t type = 170;
+  using Reply = Buffer;
+  std::uint64_t bytes = 0;
+};
+
+/// Asks whether the node passes that trial.
+struct TryWay {
+  static constexpr std::uint16_t type = 171;
+  using Reply = bool;
+  Way way = Way::link_in;
+  std::uint64_t bytes = 0;
+};
+
+std::uint64_t all_bytes(Way way) { return Gauge::of(way).read().bytes + bytes_beside(way); }
+
+std::uint64_t in_a_trial(std::uint64_t bytes_per_s) { return bytes_per_s * trial_time.count() / 1000; }
+
+// A file system may compress zeros.
+Buffer filler_of(std::size_t bytes) {
+  static const Buffer noise = [] {
+    Buffer all = Buffer::allocate(most_filler_bytes);
+    std::uint64_t count = 0;
+    std::generate_n(reinterpret_cast<std::uint64_t*>(all.data()), all.size() / 8,
+                    [&] { return mix(++count); });
+    return all;
+  }();
+  return noise.slice(0, std::min(bytes, most_filler_bytes));
+}
+
+}  // namespace
+
+struct Trials::Goal {
+  const Way way;
+  const std::uint64_t reading;
+  const std::size_t filler_bytes;
+  std::atomic<std::uint64_t> filled =
+      0;  ///< On a link. Its gauge leaves these out, so no trial causes another.
+  std::atomic<bool> over = false;
+
+  bool reached() const { return all_bytes(way) + filled >= reading; }
+  bool open() const { return !over && !reached(); }
+};
+
+Trials::Trials(Resources& node, net::Router& router) : node_(node) {
+  net::serve_now<Filler>(router, [](const Filler& request) { return filler_of(request.bytes); });
+  net::serve_on<TryWay>(for_peers_, router,
+                        [this](const TryWay& trial) { return passes(trial.way, trial.bytes, false); });
+}
+
+Trials::Channels Trials::partners() {
+  const std::lock_guard lock(mutex_);
+  auto former = std::exchange(partners_, {});
+  Channels channels;
+  for (NodeId peer = node_.self; channels.size() < trial_partners;) {
+    peer = node_.links().next_usable(peer);
+    if (peer == node_.self || !node_.links().usable(peer) || partners_.contains(peer)) break;
+    channels.push_back(partners_[peer] = former[peer] ? former[peer] : node_.links().connect(peer, {}));
+    channels.back()->open();
+  }
+  return channels;
+}
+
+void Trials::fill_link(const std::shared_ptr<Goal>& goal, const std::shared_ptr<net::Channel>& partner,
+                       std::size_t bytes) {
+  const auto next = [goal, weak = std::weak_ptr(partner), bytes](const Result<Buffer>& reply) {
+    if (const auto same = weak.lock(); same && reply.ok() && goal->open()) {
+      goal->filled += bytes;
+      if (!goal->open()) return;
+      fill_link(goal, same, std::min(bytes + bytes / (bytes < 64 * KiB ? 4 : 1), goal->filler_bytes));
+    }
+  };
+  goal->way == Way::link_out ? net::call(*partner, Filler{}, peers_patience, next, {filler_of(bytes)})
+                             : net::call(*partner, Filler{bytes}, peers_patience, next);
+}
+
+bool Trials::passes(Way way, std::uint64_t bytes, bool gently) {
+  const auto goal = std::make_shared<Goal>(way, all_bytes(way) + bytes,
+                                           std::min(round_up(bytes / 16 + 1, page_bytes), most_filler_bytes));
+  if (way == Way::link_in || way == Way::link_out) {
+    for (const auto& partner : partners())
+      fill_link(goal, partner, gently ? gentle_filler_bytes : goal->filler_bytes);
+  } else {
+    for (unsigned left = disk_threads; left > 0; --left)
+      disk_fillers_.run([this, goal] { fill_disks(*goal); });
+  }
+  for (auto naps = trial_time / trial_nap; naps > 0 && goal->open(); --naps)
+    sleep_for(trial_nap, node_.stop());
+  return goal->over.exchange(true) || goal->reached();
+}
+
+// The store has its own way to find a disk that is full or broken.
+void Trials::fill_disks(Goal& goal) {
+  (void)attempt([&] {
+    node_.store.exercise(filler_of(goal.filler_bytes), goal.way == Way::disk_read,
+                         [&] { return goal.open(); });
+  });
+  goal.over = true;
+}
+
+bool Trials::doubles(Way way, std::uint64_t bytes_per_s, bool gently) {
+  return passes(way, std::max(least_trial_bytes, 2 * in_a_trial(bytes_per_s)), gently);
+}
+
+Trials::Outcome Trials::compare(Way way, std::uint64_t bytes_per_s, bool gently) {
+  const TryWay trial{way, std::max(2 * least_trial_bytes, slow_factor * in_a_trial(bytes_per_s))};
+  std::vector<std::future<Result<bool>>> peers;
+  for (const auto& partner : partners()) {
+    if (peers.size() < compared_peers) peers.push_back(net::start(*partner, trial, peers_patience));
+  }
+  // After losses, a slow link's bytes are confirmed in bursts. So one that was slow must pass twice.
+  if (doubles(way, bytes_per_s, gently) && (!gently || doubles(way, bytes_per_s, gently)))
+    return Outcome::well;
+  // A link that has just turned slow loses small messages too, for seconds. The next trial will have its
+  // peers.
+  const bool hurries = !gently && (way == Way::link_in || way == Way::link_out);
+  Outcome outcome = Outcome::unknown;
+  for (int naps = 0; !peers.empty() && sleep_for(trial_nap, node_.stop()); ++naps) {
+    if (hurries && outcome == Outcome::unknown && naps * trial_nap >= trial_time / 2) return Outcome::slow;
+    const auto peer = std::ranges::find_if(peers, [](const auto& each) { return ready_within(each, 0ms); });
+    if (peer == peers.end()) continue;
+    Result<bool> passed = peer->get();
+    peers.erase(peer);
+    if (passed.ok() && passed.value()) return Outcome::slow;
+    if (passed.ok()) outcome = Outcome::like_its_peers;
+  }
+  return outcome;
+}
+
+void Trials::stop() {
+  for_peers_.stop();
+  disk_fillers_.stop();
+}
+
+}  // namespace cairn::node

@@ -1,0 +1,45 @@
+// Shows what a disk or link can do. It is filled up with bytes of no meaning, until it has moved a given
+// amount with its real work, or a short time has passed.
+#pragma once
+
+#include "base/gauge.hpp"
+#include "node/common/resources.hpp"
+
+namespace cairn::node {
+
+/// Safe on many threads.
+class Trials {
+ public:
+  enum class Outcome : std::uint8_t { well, like_its_peers, slow, unknown };
+
+  Trials(Resources& node, net::Router& router);
+
+  /// Connects to the peers ahead of a trial.
+  void prepare() { partners(); }
+  /// The way is slow if it cannot do twice that rate, while a peer's does `slow_factor` times that. So a
+  /// crowded host, or a stall of what all share, is nobody's fault. With `gently`, it keeps a slow link's
+  /// queue short.
+  Outcome compare(Way way, std::uint64_t bytes_per_s, bool gently);
+  void stop();
+
+ private:
+  static constexpr unsigned disk_threads = 8;
+
+  struct Goal;
+  using Channels = std::vector<std::shared_ptr<net::Channel>>;
+
+  Channels partners();
+  bool doubles(Way way, std::uint64_t bytes_per_s, bool gently);
+  bool passes(Way way, std::uint64_t bytes, bool gently);
+  void fill_disks(Goal& goal);
+  static void fill_link(const std::shared_ptr<Goal>& goal, const std::shared_ptr<net::Channel>& partner,
+                        std::size_t bytes);
+
+  Resources& node_;
+  std::mutex mutex_;
+  std::map<NodeId, std::shared_ptr<net::Channel>> partners_;
+  Pool disk_fillers_{disk_threads, Pool::Start::when_needed};
+  Pool for_peers_{2, Pool::Start::when_needed};
+};
+
+}  // namespace cairn::node
