@@ -27,6 +27,7 @@ struct Tally {
   double messages = 0;
   double bytes = 0;
   double cpu_s = 0;
+  double longest_s = 0;  ///< Of one step.
 
   void count(const std::string& message) {
     ++messages;
@@ -38,7 +39,11 @@ struct Tally {
 class Meter {
  public:
   explicit Meter(Tally& tally) : tally_(tally) {}
-  ~Meter() { tally_.cpu_s += thread_cpu_s() - began_; }
+  ~Meter() {
+    const double took_s = thread_cpu_s() - began_;
+    tally_.cpu_s += took_s;
+    tally_.longest_s = std::max(tally_.longest_s, took_s);
+  }
 
  private:
   Tally& tally_;
@@ -113,7 +118,8 @@ class Lab {
                  tally->cpu_s / each * 100);
     }
     const double each = seconds * static_cast<double>(writers_.size());
-    fmt::print(" | {:6.1f} {:7.2f}\n", writer_tally_.messages / each, writer_tally_.bytes / each / 1e3);
+    fmt::print(" | {:6.1f} {:7.2f} | {:6.0f}\n", writer_tally_.messages / each,
+               writer_tally_.bytes / each / 1e3, coordinator_tally_.longest_s * 1e3);
     std::fflush(stdout);
     coordinator_tally_ = relay_tally_ = writer_tally_ = {};
   }
@@ -297,8 +303,8 @@ void run_protocol(std::uint32_t writers, std::uint32_t nodes, std::uint32_t seco
   Lab lab(writers, nodes);
   const auto lasting = [](Millis time) { return [time](Millis passed) { return passed >= time; }; };
   lab.print_connections();
-  fmt::print("{:15} | {:27} | {:27} | a writer\n", "", "coordinator", "a relay");
-  fmt::print("phase         s{0}{0} | msgs/s    kB/s\n", " |    msgs/s      kB/s   CPU %");
+  fmt::print("{:15} | {:27} | {:27} | a writer       | longest\n", "", "coordinator", "a relay");
+  fmt::print("phase         s{0}{0} | msgs/s    kB/s | step, ms\n", " |    msgs/s      kB/s   CPU %");
   lab.phase("begin", lasting(skew));
   lab.phase("write", lasting(500ms * seconds));
   lab.take_office();

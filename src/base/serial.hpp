@@ -5,6 +5,7 @@
 // or removed. The same holds for the alternatives of a variant and the values of an enum.
 #pragma once
 
+#include <algorithm>
 #include <bit>
 #include <chrono>
 #include <cstdint>
@@ -96,11 +97,16 @@ void put(std::string& out, const T& value) {
     put_varint(out, value.index());
     std::visit([&](const auto& held) { put(out, held); }, value);
   } else {
+    // Most lengths take one byte.
     const std::size_t start = out.size();
+    out.push_back(0);
     for_each_field(value, [&](const auto& field) { put(out, field); });
+    const std::size_t size = out.size() - start - 1;
+    out[start] = static_cast<char>(size);
+    if (size < 0x80) return;
     std::string length;
-    put_varint(length, out.size() - start);
-    out.insert(start, length);
+    put_varint(length, size);
+    out.replace(start, 1, length);
   }
 }
 
@@ -124,7 +130,9 @@ void get(Reader& in, T& value) {
     value = in.take(in.varint());
   } else if constexpr (is<T, std::vector>) {
     value.clear();
-    for (auto count = in.varint(in.rest().size()); count > 0; --count) get(in, value.emplace_back());
+    auto count = in.varint(in.rest().size());
+    value.reserve(std::min<std::uint64_t>(count, 1024));
+    for (; count > 0; --count) get(in, value.emplace_back());
   } else if constexpr (is<T, std::set>) {
     std::vector<typename T::key_type> keys;
     get(in, keys);

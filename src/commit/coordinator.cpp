@@ -53,7 +53,7 @@ void Coordinator::receive(Batch batch) {
   state_.parties.walk(batch.reports, std::mem_fn(&Report::party), [&](Report& report) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);
     if (party == nullptr) return;
-    if (admitting_) {
+    if (admitting_ || party->admitted) {
       admission_.consider(*party);
     } else if (!std::exchange(party->unread, true)) {
       unread_.push_back(party->report.party);
@@ -142,6 +142,27 @@ void Coordinator::list_unpersisted() {
   }
 }
 
+void Coordinator::read_reports() {
+  const auto end = unread_.begin() +
+                   static_cast<std::ptrdiff_t>(std::min(unread_.size(), state_.settings.reports_per_step));
+  const std::vector<PartyId> some(unread_.begin(), end);
+  unread_.erase(unread_.begin(), end);
+  const auto read = [this](Party* party) {
+    if (party != nullptr && std::exchange(party->unread, false)) admission_.consider(*party);
+  };
+  // A run's owner is counted first, so that a rival does not find the run deserted.
+  state_.parties.walk(some, std::identity(), [&](PartyId id) {
+    Party* party = state_.parties.find(id);
+    const bool owns =
+        party != nullptr && state_.ledger.run(party->report.run).record.owner == party->report.job;
+    owns ? read(party) : rivals_.push_back(id);
+  });
+  if (!unread_.empty()) return;
+  for (const PartyId id : std::exchange(rivals_, {})) read(state_.parties.find(id));
+  reading_ = false;
+  admitting_ = true;
+}
+
 void Coordinator::step() {
   state_.roster.choose_nodes();
   state_.tasks.recall_from_slow_nodes();
@@ -149,21 +170,8 @@ void Coordinator::step() {
   if (!state_.halted()) drain_.collect();
   serving_ = serving_ || may_serve();
   state_.uncompared &= !drain_.checked() && !(serving_ && state_.need_not_compare);
-  if (!admitting_ && serving_ && (!state_.uncompared || state_.halted())) {
-    admitting_ = true;
-    // A run's owner is counted first, so that a rival does not find the run deserted.
-    std::vector<PartyId> rivals;
-    const std::vector<PartyId> unread = std::exchange(unread_, {});
-    state_.parties.walk(unread, std::identity(), [&](PartyId id) {
-      Party* party = state_.parties.find(id);
-      if (party == nullptr || !std::exchange(party->unread, false)) return;
-      const bool owns = state_.ledger.run(party->report.run).record.owner == party->report.job;
-      owns ? admission_.consider(*party) : rivals.push_back(id);
-    });
-    for (const PartyId id : rivals) {
-      if (Party* party = state_.parties.find(id)) admission_.consider(*party);
-    }
-  }
+  reading_ = !admitting_ && serving_ && (!state_.uncompared || state_.halted());
+  if (reading_) read_reports();
   if (deciding() && state_.uncompared) {
     // The versions that it has are kept safe meanwhile.
     list_unpersisted();
@@ -187,7 +195,7 @@ void Coordinator::step() {
     if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);
   }
   drain_.advance(repair_.under_way());
-  if (serving_) answer_all();
+  if (serving_ && !reading_) answer_all();
   outbox_.add(state_.ledger.take_changes());
   // A deposed coordinator would refuse by records that are out of date.
   if (state_.parties.take_refused()) outbox_.confirm_first();
