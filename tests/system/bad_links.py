@@ -33,4 +33,6 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
         writer.finish()
     assert cluster.run("get", "r", 1, keys[-1][-1]).out == b"state" and not cluster.crashes()
     cluster.run("verify", "r", 1)
+    logs = "".join(log.read_text() for log in cluster.dir.glob("logs/node-*.log"))
+    assert sys.argv[2] != "pages" or "could not store it" in logs
 print("it is saved")

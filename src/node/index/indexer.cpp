@@ -1,5 +1,7 @@
 #include "node/index/indexer.hpp"
 
+#include <spdlog/spdlog.h>
+
 #include "client/segments/open_index.hpp"
 #include "commit/protocol/holding_set.hpp"
 #include "node/index/inheritance.hpp"
@@ -154,6 +156,8 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
       if (reply.code() == Errc::unavailable) {
         // Its builder may be cut off from a home, but this node has just reached them all.
         check_stop(stop);
+        spdlog::warn("a range of an index is built again, as its node could not {} it: {}",
+                     stage == &Order::stored ? "store" : "merge", reply.failure().message);
         orders[number].reset();
         reply = links.start(node_.self, Lane::small, with_spare_nonces(ranges[number])).get();
         anew = true;
