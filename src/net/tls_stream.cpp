@@ -117,6 +117,8 @@ class TlsStream final : public Stream {
     unopened_ += text_of(arrived.first(receive(arrived)));
     std::string answer;
     auto secrets = handshake_->advance(unopened_, answer);
+    // A client's last word shares a packet with its first message.
+    if (secrets.ok() && secrets.value() && !answer.empty() && writable_) plain_->more_follows();
     send(bytes_of(answer));
     if (!secrets.ok()) {
       failure_ = secrets.failure();

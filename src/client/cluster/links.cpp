@@ -128,13 +128,15 @@ std::shared_ptr<const commit::ClusterMap> Links::map() const {
 void Links::adopt(commit::ClusterMap news) {
   const std::lock_guard lock(mutex_);
   if (news.stamp <= map_->stamp) return;
-  commit::ClusterMap map = *map_;
-  if (!map.update(std::move(news))) return;
-  if (map.stamp.groups != map_->stamp.groups) book_.learn(map.members, map.edition());
+  const commit::ClusterMap before = map_->news_for(map_->stamp);
+  // Fills change with every heartbeat, and a copy has thousands of parts. Dropping the second pointer orders
+  // this thread after those that have read the map.
+  if (std::shared_ptr(map_).use_count() > 2) map_ = std::make_shared<commit::ClusterMap>(*map_);
+  if (!map_->update(std::move(news))) return;
+  if (map_->stamp.groups != before.stamp.groups) book_.learn(map_->members, map_->edition());
   std::erase_if(suspected_until_, [&](const auto& entry) {
-    return map.up(entry.first) && !map_->up(entry.first) && !map_->nodes.empty();
+    return map_->up(entry.first) && !before.up(entry.first) && !before.nodes.empty();
   });
-  map_ = std::make_shared<commit::ClusterMap>(std::move(map));
 }
 
 void Links::suspect(NodeId node, Millis time) {

@@ -153,7 +153,7 @@ class Links {
   ReplyTimes bulk_replies_;
   mutable std::mutex mutex_;
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
-  std::shared_ptr<const commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();
+  std::shared_ptr<commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();
   std::map<NodeId, Instant> suspected_until_;
   Instant inquired_;
   std::optional<NodeId> informant_;      ///< Empty while it owes an answer.
