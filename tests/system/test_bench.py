@@ -81,6 +81,18 @@ def test_the_main_job_reports_every_figure(cluster: Cluster) -> None:
     assert len({cluster.run("get", figures["run"], version, key).out for version in (1, 2, 3)}) == 3
 
 
+def test_ranks_that_share_one_core_save_and_restart(shared: Cluster) -> None:
+    cores = os.sched_getaffinity(0)
+    os.sched_setaffinity(0, {max(cores)})
+    try:
+        figures = shared.json("bench", "--ranks", 16, "--bytes", "16MiB", "--versions", 2, "--no-readers",
+                              "--no-archive")
+    finally:
+        os.sched_setaffinity(0, cores)
+    assert (figures["wrong_bytes"], figures["checked_bytes"]) == (0, 32 * MiB)
+    assert figures["restart_cpu_s"] > 0
+
+
 def test_a_field_compresses_unless_told_not_to(shared: Cluster) -> None:
     flags = ("--ranks", 2, "--versions", 1, "--data", "field", "--block-size", "32KiB", *SMALL)
     figures = shared.json("bench", *flags, "--async", "--borrow", "--client-memory", "8MiB")

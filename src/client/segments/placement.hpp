@@ -9,7 +9,8 @@ namespace cairn::client {
 class Placer {
  public:
   /// Writers with consecutive `spread` start in different groups.
-  Placer(Links& links, std::uint64_t spread) : links_(links), spread_(spread) {}
+  Placer(Links& links, std::uint64_t spread, std::uint32_t writers = 1)
+      : links_(links), spread_(spread), writers_(writers) {}
 
   /// How many data shards a large segment would get now. 0 if too few nodes are up.
   std::uint32_t data_shards();
@@ -24,6 +25,7 @@ class Placer {
 
   Links& links_;
   std::uint64_t spread_;  ///< Modulo the number of groups, the group in use.
+  const std::uint32_t writers_;
 };
 
 }  // namespace cairn::client

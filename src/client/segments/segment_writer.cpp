@@ -7,7 +7,7 @@ namespace cairn::client {
 SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
     : memory_(memory),
       setup_(std::move(setup)),
-      placer_(links, setup_.spread),
+      placer_(links, setup_.spread, setup_.ranks),
       sender_(std::make_shared<ShardSender>(links,
                                             ShardSender::Limits{setup_.patience.timeout, setup_.room_wait},
                                             setup_.gauge, setup_.failed)),

@@ -62,6 +62,29 @@ TEST(Placement, SmallSegmentsAreNarrowAndSpreadEvenly) {
   for (const int count : shards) EXPECT_NEAR(count, 3000, 200);
 }
 
+TEST(Placement, OnlyALargeJobsRanksKeepTheirSlotsFromVersionToVersion) {
+  Nodes nodes(8);
+  const auto choices = [&](std::uint32_t writers, bool same_rank) {
+    std::set<std::uint16_t> seen;
+    for (std::uint64_t version = 1; version < 50; ++version)
+      seen.insert(
+          Placer(nodes.links, same_rank ? 0 : version, writers).place({{TxnId{version}}}, 100).value().slots);
+    return seen.size();
+  };
+  EXPECT_EQ(choices(1000, true), 1U);
+  EXPECT_GE(choices(1000, false), 8U);
+  EXPECT_GE(choices(8, true), 8U);
+}
+
+TEST(Placement, AMapThatIsInUseStaysAsItWas) {
+  Nodes nodes(8);
+  nodes.take_down({1});
+  const auto held = nodes.links.map();
+  nodes.take_down({2});
+  EXPECT_TRUE(!held->up(1) && held->up(2));
+  EXPECT_FALSE(nodes.links.map()->up(2));
+}
+
 TEST(Placement, ASuspectIsUsedOnlyWhenTooFewOthersAreUp) {
   Nodes nodes(5);
   nodes.links.suspect(0, 1h);
