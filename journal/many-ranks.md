@@ -1,0 +1,66 @@
+# What a rank costs beside its bytes
+
+On 64 real nodes, the same 64 GB stalled 8,000 ranks for 9 to 13 s and 1,000 ranks for 5 to 7.5. They restarted in 17 s and in 6.7.
+Each of the 8,000 seemed to pay 27 ms of CPU a version for nothing. Their hosts had 2 cores for 64 ranks.
+
+The figures here are from one Zen 5 virtual machine at a load of 20 to 170, with TLS and disks in memory. Unless a row says otherwise, 64 ranks of 8 MB of mesh
+shared 2 cores, and wrote to 16 nodes through a loopback capped at 100 MB/s, so that a version takes about as long as on the real machines.
+
+## The roofline
+
+The bytes need 3.8 to 4.0 s of that link, by how well they compress, and 8 to 10 ms of a rank's CPU: that is what a version costs with no cap.
+With the cap it cost 22 to 27 ms. So **the fixed cost is the cost of waiting.** No function stood out in a profile, as it is all cold caches:
+a wake-up costs about 45 µs however little it does. A segment needs 32, for each shard's `go` and reply. A rank also had 45 a second for three timers and its heartbeats, and
+about six pulses on each of 16 connections.
+
+We first took that CPU for the cause of the stall. It is mostly its effect: on the real hosts, all of a version's CPU comes to 1.3 s of the 9. Three things can lengthen a stall.
+
+- Ranks that share a core all finish their one segment at the same moment, and until then the links are idle.
+- Nodes pay for each small packet, and the real ones pass them through tunnels on their own two cores.
+- A new socket takes in 128 KiB, and then waits for its process. In a capture, a crowded reader had to get a core three times for one shard. A node takes 200 ms of that for a lapse.
+
+Which of these mattered most on the real machines is not known.
+
+## Changes
+
+| Change | Before | After |
+|---|---|---|
+| A client's timers share one grid; a home is not watched while it owes nothing; a large job beats up to 1 s apart. A waiting rank, of 500 on 4 nodes | 1.18 ms and 28 wake-ups a second | 0.32 and 6 |
+| A longer first pause, no pulse after `got`, no short packet after each batch of records, fewer bare acknowledgements, and sockets that start with 1 MiB. Packets at a node, thousands, with those beats: first version, second, restart. 640 ranks on 10 hosts, 4 nodes | 50, 29, 28 | 37, 21, 20 |
+| Both rows and turns: CPU of a later version with `--effort fast`, ms | 24, 22 | 16, 15 |
+| Turns by themselves: the first stall, s | 4.71, 4.67, 4.61 | 4.31, 4.32, 4.27 |
+| A later stall, while crowded ranks still compressed hard; and with the fast codec | 4.12; 4.12, 4.17 | 3.84; 4.07, 4.08 |
+| The restart, s | 3.71, 3.85, 3.80 | 3.49, 3.73, 3.81 |
+| All of these: the restart of the 640 ranks, s, one run | 4.7 | 3.6 |
+| Their stalls, where five cores were the limit | 6.4, 3.6 | 6.4, 3.8 |
+| A large job's first segments keep their slots: CPU of versions 2 to 4 of 4 KiB, ms. 256 ranks, 8 nodes | 2.6, 2.0, 1.6 | 1.4, 1.2, 1.2 |
+
+The parts of the first two rows were not timed apart. Nor was a client's map, which is now updated in place: each change of a node's fill had copied
+all placement groups, which is 4,096 allocations at 256 nodes.
+
+The slower beat has a price. A large job's rank finds that its home is silent after up to 1.6 s, and not 0.8.
+
+## How to start ranks in turn
+
+| Option | Verdict |
+|---|---|
+| An agent for each host, which owns the connections | Not built. It alone would remove the handshakes, and cut a node's connections from 2,000 to 125. But it copies each byte or shares memory across processes, and its death or pause is a new way to fail for 64 ranks at once |
+| A smaller first segment | Twice the shards and their messages, in every job |
+| A different `nice` for each rank's packer | Needs no contact between ranks, but cannot be undone, and starves the packer beside any busy program |
+| Longer time slices for the packer | Only recent kernels have them, and every wake-up of a network thread would end one |
+| A file lock, or a System V semaphore | The first has no timeout, for a paused holder. The second outlives the job |
+| **Names of abstract sockets** | The kernel frees one when its holder dies, a waiter can poll it, and nothing is left behind |
+
+Only the last was built. A turn decides only when a rank starts, so no version depends on it. Its name has the version and the set of cores, so jobs do not wait for each other,
+and ranks with a core each never wait. Two writers for each core have a turn, from a put until their first segment is sealed, and eight readers of a restart.
+
+A program may call MPI between its puts, and the holder would then wait for a rank that waits for the turn. So a turn ends when the packer has been idle for 20 ms.
+The process's own clock would not show that, as MPI spins.
+
+## What did not help, and what is left
+
+- **A first version** costs 30 to 50 ms. About 23 are the kernel clearing fresh pages, which this virtual machine must first get from its host, and 13 are OpenSSL's start and 18 handshakes.
+  Letting a rank's copies run only 2 MiB ahead of its packer, in place of 8, changed nothing: 42, 48, 46 ms against 40, 42, 44.
+- Starting TLS in `connect` would take 5 ms out of the benchmark's first version, and out of no job's time.
+- **A version of 4 KiB** costs 1.2 ms, of which nearly half is in the kernel. It starts a thread, and passes between three. No function has more than 6%.
+- Asio arms a socket anew after each read, which costs two system calls.
