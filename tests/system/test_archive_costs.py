@@ -1,4 +1,4 @@
-"""What a version's life costs the archive. With -s, the counts that docs/archive.md extrapolates are shown."""
+"""What a version's life costs the archive. -s shows the counts that docs/archive.md extrapolates."""
 
 import time
 from pathlib import Path
@@ -65,6 +65,12 @@ def test_a_large_version_has_few_packs_and_is_read_back_in_spans(start: Start) -
     after = cluster.set_archive("latency_ms=0", "rate=0")
     print("restart:", {key: after[key] - before[key] for key in ("gets", "requests", "bytes_read")})
     assert after["bytes_read"] - before["bytes_read"] < 410 * MiB
+    assert after["gets"] - before["gets"] < 500, "it has over 530 segments"
+
+    cluster.run("evict", "r", 1)
+    cluster.set_archive("latency_ms=20", "short_body=0.2")
+    cluster.run(*shape, "check", program="packs_probe")
+    assert cluster.set_archive("clear=1")["injected"]["short_body"] > 0
     prune(cluster, folder)
 
 

@@ -31,17 +31,27 @@ std::string object_name(const format::PackId& pack) {
 
 Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience) {
   const Buffer bytes = Buffer::allocate(range.length);
-  download(archive, range, [&] { return bytes.span(); }, patience);
+  download(archive, {range}, [&](const auto&) { return bytes.span(); }, [](const auto&) {}, patience);
   return bytes;
 }
 
-void download(archive::Archive& archive, const format::FrameRef& range,
-              const std::function<ByteSpan()>& memory, const archive::Patience& patience) {
-  const format::SegmentId& id = range.segment.id;
-  const std::string name = object_name(id.pack);
-  if (!archive.read_range(name, {id.offset + range.offset, range.length, memory}, patience))
+void download(archive::Archive& archive, const std::vector<format::FrameRef>& ranges,
+              const std::function<ByteSpan(const format::FrameRef&)>& memory,
+              const std::function<void(const format::FrameRef&)>& checked,
+              const archive::Patience& patience) {
+  const std::string name = object_name(ranges.front().segment.id.pack);
+  std::vector<archive::Range> parts;
+  parts.reserve(ranges.size());
+  for (const format::FrameRef& range : ranges) {
+    const auto filled = [&] {
+      format::check_frames(memory(range), range.segment.id, range.offset);
+      checked(range);
+    };
+    parts.push_back(
+        {range.segment.id.offset + range.offset, range.length, [&] { return memory(range); }, filled});
+  }
+  if (!archive.read_ranges(name, parts, patience))
     fail(Errc::not_found, "the archive has no object {}", name);
-  format::check_frames(memory(), id, range.offset);
 }
 
 }  // namespace cairn::client

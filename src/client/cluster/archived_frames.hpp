@@ -18,8 +18,10 @@ std::string object_name(const format::PackId& pack);
 
 /// Whole frames that have passed their checksums. Throws NotFound or Corrupt if the archive lacks them.
 Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience);
-/// The same into memory that is asked for as archive::Range says.
-void download(archive::Archive& archive, const format::FrameRef& range,
-              const std::function<ByteSpan()>& memory, const archive::Patience& patience);
+/// The same in one request for adjacent ranges of a pack. Their memory is asked for as archive::Range says,
+/// and `checked` is told of each in turn.
+void download(archive::Archive& archive, const std::vector<format::FrameRef>& ranges,
+              const std::function<ByteSpan(const format::FrameRef&)>& memory,
+              const std::function<void(const format::FrameRef&)>& checked, const archive::Patience& patience);
 
 }  // namespace cairn::client

@@ -5,6 +5,7 @@
 
 #include "base/recent_bytes.hpp"
 #include "format/frame.hpp"
+#include "format/pack_numbers.hpp"
 
 namespace cairn::client {
 namespace {
@@ -144,6 +145,12 @@ void FrameReads::run() {
   const auto staged = [&](const Range& range) {
     return small ? setup_.staging == Staging::always : stages(range.frames);
   };
+  // A node can fetch a span in one request only if it hears at once that all of it is wanted.
+  const auto span_goes_on = [&] {
+    if (ahead.empty() || !format::is_long(ahead.back().frames.segment.id.pack)) return false;
+    return format::span_hash(ahead.back().frames.segment.id) ==
+           format::span_hash(coalesce(rest).frames.segment.id);
+  };
   const auto hint = [&](const Range& range) {
     if (staged(range)) setup_.reader.read_ahead(range.frames.segment);
   };
@@ -167,7 +174,7 @@ void FrameReads::run() {
       for (auto& [range, read] : pending) setup_.reader.redirect(read);
     }
     while (!rest.empty() && ahead.size() < most_ahead &&
-           ahead_bytes < least_ahead_bytes + 2 * consumed.sum(Clock::now()))
+           (ahead_bytes < least_ahead_bytes + 2 * consumed.sum(Clock::now()) || span_goes_on()))
       hint(take());
     auto& [range, read] = pending.front();
     const Buffer stored = setup_.reader.finish(std::move(read));

@@ -4,6 +4,7 @@
 
 #include "base/interrupt.hpp"
 #include "format/frame.hpp"
+#include "format/pack_numbers.hpp"
 
 namespace cairn::client {
 namespace {
@@ -41,7 +42,7 @@ Status ending_of(const std::vector<commit::Record>& records) {
 }  // namespace
 
 NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip) {
-  const std::uint64_t hash = format::hash_of(segment);
+  const std::uint64_t hash = format::span_hash(segment);
   const auto map = links.map();
   std::vector<std::tuple<bool, int, bool, std::uint64_t, NodeId>> ranking;
   ranking.reserve(links.size());

@@ -3,6 +3,7 @@
 #include "archive/log.hpp"
 #include "base/gauge.hpp"
 #include "format/frame.hpp"
+#include "format/pack_numbers.hpp"
 #include "node/common/budget_wait.hpp"
 #include "node/shards/staged_copies.hpp"
 
@@ -135,17 +136,20 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const Millis patience = std::max(request.patience, shortest_patience);
   if (patience < longest_patience_.load()) done = impatience_.bound(patience, std::move(done));
   const bool small = request.priority == Priority::small_read && fetched == range;
+  const auto pass_on = [=, this](const FetchCache::Publish& publish, const Buffer& record) {
+    // The readers have their bytes whether or not the copy can be kept.
+    publish(record.slice(format::shard_header_bytes, fetched.length));
+    if (fetched != all || !has_room(all.segment)) return;
+    write_header(all.segment, record);
+    (void)keep(record);
+  };
   const auto load = [=, this, due = after(patience)](const FetchCache::Publish& publish,
                                                      const TransferWindow::Progress& progress) {
     Budget::Share memory;
     const Buffer record = fetch(fetched, due, fetch_patience(patience, progress), [&] {
       if (!small) memory = await_share(fetch_memory_, fetched.length);
     });
-    // The readers have their bytes whether or not the copy can be kept.
-    publish(record.slice(format::shard_header_bytes, fetched.length));
-    if (fetched != all || !has_room(all.segment)) return;
-    write_header(all.segment, record);
-    (void)keep(record);
+    pass_on(publish, record);
   };
   const bool is_new =
       cache_.get(fetched, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
@@ -155,13 +159,19 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const auto start = [this, fetched, load](const TransferWindow::Progress& progress) {
     cache_.load(fetched, [&](const FetchCache::Publish& publish) { load(publish, progress); });
   };
+  if (!small && fetched == all && format::is_long(all.segment.id.pack)) {
+    const auto deliver = [this, all, pass_on](const Buffer& record) {
+      cache_.load(all, [&](const FetchCache::Publish& publish) { pass_on(publish, record); });
+    };
+    return spans_.add({all.segment, client, patience, start, deliver});
+  }
   small ? small_fetches_.run([start] { start({}); }, client)
         : bulk_fetches_.run(fetched.length, client, start);
 }
 
 // What is fetched ahead and then finds no room would be fetched twice.
 void Stager::read_ahead(const StageSegment& order, Owner client) {
-  const std::uint64_t backlog = bulk_fetches_.backlog();
+  const std::uint64_t backlog = bulk_fetches_.backlog() + spans_.backlog();
   if (bulk_fetches_.queued() >= most_queued || !has_room(order.segment, backlog) ||
       cache_.knows(whole(order.segment)) || node_.store.holds({order.segment.id, format::staged_copy}))
     return;
@@ -202,7 +212,32 @@ archive::Patience Stager::fetch_patience(Millis patience, const TransferWindow::
 
 Buffer Stager::download(const format::FrameRef& range, const archive::Patience& patience,
                         const std::function<void()>& before_memory) {
-  check(range);
+  Buffer record;
+  download({range}, patience, before_memory, [&](const Buffer& came) { record = came; });
+  return record;
+}
+
+std::size_t Stager::fetch_run(const std::vector<SpanQueue::Fetch>& run,
+                              const TransferWindow::Progress& progress) {
+  if (unanswered_) return 0;
+  std::vector<format::FrameRef> ranges;
+  ranges.reserve(run.size());
+  for (const SpanQueue::Fetch& one : run) ranges.push_back(whole(one.segment));
+  std::size_t next = 0;
+  Budget::Share memory;
+  const auto reserve = [&] { memory = await_share(fetch_memory_, run[next].segment.length); };
+  const auto deliver = [&](const Buffer& record) {
+    run[next++].deliver(record);
+    memory.reset();
+  };
+  (void)attempt([&] { download(ranges, fetch_patience(run.front().patience, progress), reserve, deliver); });
+  return next;
+}
+
+void Stager::download(const std::vector<format::FrameRef>& ranges, const archive::Patience& patience,
+                      const std::function<void()>& before_memory,
+                      const std::function<void(const Buffer&)>& arrived) {
+  std::ranges::for_each(ranges, check);
   Buffer record;
   std::optional<Gauge::Busy> busy(Way::archive_read);
   std::uint64_t counted = 0;
@@ -211,7 +246,7 @@ Buffer Stager::download(const format::FrameRef& range, const archive::Patience& 
   };
   archive::Patience gauged = patience;
   gauged.on_progress = [&](std::uint64_t bytes) { count(bytes), patience.on_progress(bytes); };
-  const auto memory = [&] {
+  const auto memory = [&](const format::FrameRef& range) {
     if (record.empty()) {
       busy.reset();
       before_memory();
@@ -221,18 +256,23 @@ Buffer Stager::download(const format::FrameRef& range, const archive::Patience& 
     return payload_of(record);
   };
   watch_.demand_usable();
-  const auto running = std::make_shared<Done>();
+  auto running = std::make_shared<Done>();
   node_.session.network.schedule(doubt_after, [this, weak = std::weak_ptr(running)] {
     if (!weak.expired()) watch_.doubt();
   });
+  const auto checked = [&, bytes = std::uint64_t{0}](const format::FrameRef& range) mutable {
+    count(bytes += range.length);
+    running.reset();
+    busy.reset();
+    arrived(std::exchange(record, {}));
+  };
   const Instant began = Clock::now();
-  const auto got = attempt([&] { client::download(*node_.archive, range, memory, gauged); });
+  const auto got = attempt([&] { client::download(*node_.archive, ranges, memory, checked, gauged); });
   busy.reset();
-  if (got.ok()) count(range.length);
   unanswered_ = got.code() == Errc::unavailable;
   if (got.code() != Errc::unavailable) impatience_.heard();
   if (got.ok() && Clock::now() - began < usual_patience / 2) longest_patience_ = usual_patience;
-  if (got.ok()) return record;
+  if (got.ok()) return;
   if (got.code() == Errc::unavailable) {
     watch_.doubt();
     // Only a late first byte earns more time. A transfer that stops midway may wait two minutes for TCP to

@@ -6,6 +6,7 @@
 #include "node/shards/shard_service.hpp"
 #include "node/staging/fetch_cache.hpp"
 #include "node/staging/fetch_deadlines.hpp"
+#include "node/staging/span_queue.hpp"
 #include "node/tasks/archive_watch.hpp"
 
 namespace cairn::node {
@@ -33,7 +34,12 @@ class Stager {
   Buffer download(
       const format::FrameRef& range, const archive::Patience& patience,
       const std::function<void()>& before_memory = [] {});
-  /// The same. If the archive fails, it tries a copy that another node has staged.
+  /// The same for adjacent ranges, in one request. Each is handed on as it comes.
+  void download(const std::vector<format::FrameRef>& ranges, const archive::Patience& patience,
+                const std::function<void()>& before_memory,
+                const std::function<void(const Buffer&)>& arrived);
+  std::size_t fetch_run(const std::vector<SpanQueue::Fetch>& run, const TransferWindow::Progress& progress);
+  /// Like download. If the archive fails, it tries a copy that another node has staged.
   Buffer fetch(const format::FrameRef& range, Instant due, const archive::Patience& patience,
                const std::function<void()>& before_memory);
   std::optional<Buffer> borrow(const format::FrameRef& range);
@@ -59,6 +65,7 @@ class Stager {
   Budget replies_{node_.memory.archive_fetches};
   TransferWindow bulk_fetches_{
       {.least_streams = 8, .most_streams = 256, .memory_bytes = node_.memory.archive_fetches}};
+  SpanQueue spans_{bulk_fetches_, std::bind_front(&Stager::fetch_run, this)};
   Pool stage_orders_{128};
   Pool verify_orders_{8};
 };
