@@ -2,7 +2,9 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <glob.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cstdarg>
@@ -21,6 +23,13 @@ auto on_path(const char* name, int folder, const char* path, const Call& call) {
   if (is_checkpoint_descriptor(folder) && job_runs()) with_job(name, [](Job& job) { job.publish_sizes(); });
   const auto stub = stub_for_call(name, folder, path);
   return call(stub ? stub->c_str() : path);
+}
+
+/// MPI-IO picks its driver by this, and must take the plain one. ROMIO's for NFS sieves against the hints.
+int look_at_file_system(const char* path, struct statfs* about, int (*real)(const char*, struct statfs*)) {
+  const int code = on_path("statfs", AT_FDCWD, path, [&](const char* found) { return real(found, about); });
+  if (code == 0 && current_mpi_call != nullptr && current_mpi_call->opens) about->f_type = EXT4_SUPER_MAGIC;
+  return code;
 }
 
 int remove_path(const char* call, int folder, const char* path, const std::function<int()>& real) {
@@ -181,7 +190,9 @@ OPENS(64)
 #define LOOKS(suffix)                                                                                      \
   ON_PATH(int, stat##suffix, AT_FDCWD, (const char* path, void* about), (path, about))                     \
   ON_PATH(int, lstat##suffix, AT_FDCWD, (const char* path, void* about), (path, about))                    \
-  ON_PATH(int, statfs##suffix, AT_FDCWD, (const char* path, void* about), (path, about))                   \
+  HOOK(int, statfs##suffix, const char* path, struct statfs* about) {                                      \
+    return look_at_file_system(path, about, REAL(statfs##suffix));                                         \
+  }                                                                                                        \
   ON_PATH(int, statvfs##suffix, AT_FDCWD, (const char* path, void* about), (path, about))                  \
   ON_PATH(int, fstatat##suffix, at, (int at, const char* path, void* about, int flags),                    \
           (at, path, about, flags))                                                                        \
