@@ -107,7 +107,9 @@ Transaction& Draft::transaction() {
 
 files::PutBlock Draft::put() {
   return [this](const std::string& key, ByteView bytes) {
-    transaction().put(key, static_cast<const void*>(bytes.data()), bytes.size());
+    // With their length as a shape, the writer may look for floats in them for the modelled codec.
+    transaction().put(key, static_cast<const void*>(bytes.data()), bytes.size(),
+                      {Type::bytes, {bytes.size()}});
   };
 }
 
