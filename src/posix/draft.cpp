@@ -107,9 +107,7 @@ Transaction& Draft::transaction() {
 
 files::PutBlock Draft::put() {
   return [this](const std::string& key, ByteView bytes) {
-    // With their length as a shape, the writer may look for floats in them for the modelled codec.
-    transaction().put(key, static_cast<const void*>(bytes.data()), bytes.size(),
-                      {Type::bytes, {bytes.size()}});
+    transaction().put(key, static_cast<const void*>(bytes.data()), bytes.size());
   };
 }
 

@@ -1,6 +1,5 @@
 #include "client/write/packer.hpp"
 
-#include "format/guessed_group.hpp"
 #include "format/shard.hpp"
 
 namespace cairn::client {
@@ -114,17 +113,11 @@ void Packer::add_piece(const Piece& piece) {
   }
   if (piece.codec) return add_packed(piece);
   for (std::size_t at = 0, taken = 0; at < piece.bytes.size(); at += taken, block_bytes_ += taken) {
-    Buffer rest = piece.bytes.slice(at, piece.bytes.size() - at);
-    const std::size_t wide = group_ ? 0 : wide_bytes();
-    if (wide > 0 && layout_.type == Type::bytes && layout_.shape.size() == 1 &&
-        layout_.shape[0] > block_bytes_) {
-      const auto guess = format::guess_group(rest, layout_.shape[0] - block_bytes_, wide);
-      if (guess && guess->head > 0) rest = rest.slice(0, guess->head);
-      if (guess && guess->head == 0) group_ = Group{guess->cube, wide};
-    } else if (wide > 0) {
+    if (const std::size_t wide = group_ ? 0 : wide_bytes(); wide > 0) {
       if (const auto cube = format::plan_group(layout_, block_bytes_, wide, context_.related_bytes))
         group_ = Group{*cube, wide};
     }
+    const Buffer rest = piece.bytes.slice(at, piece.bytes.size() - at);
     taken = group_ ? add_to_group(rest) : add_narrow(rest);
   }
 }
