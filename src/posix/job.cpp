@@ -74,6 +74,7 @@ void Job::note_end() {
 }
 
 void Job::note_opening(const std::string& name) {
+  last_commit.wait();
   if (signs.ended_own_files) fail_after_end(name);
   // Within an epoch, only the mark tells of another rank's sign. A rank's first file may just be slower than
   // that.
