@@ -90,7 +90,32 @@ From `bench/exec.sh`: 4 ranks, 256 MiB, six nodes on one machine of 32 cores at 
 
 In a profile, the codec's search for the grid of untyped bytes costs 0.4 times as much as the encoding. That search, and the digest that lets two ranks' equal writes pass, are what the library's own calls are spared.
 
-Of 20 of ROMIO's own tests, 11 pass. Eight are refused: they change or reopen a file after its end, or set atomic mode. One fails, as it expects the default hints.
+[What it costs](exec-stall.md) has the later work on that.
+
+Of 23 of ROMIO's own tests, 15 pass. Seven are refused: they change or reopen a file after its end, or set atomic mode. One fails, as it expects the default hints.
+Seven of those that pass leave a file that is the same as without Cairn. `shared_fp` leaves another, as its ranks race by design.
+
+conda-forge's AMReX had no build with MPI, so it was built from its source, as was Athena++. Each lost a rank of four to `SIGKILL`, and went on with three. All cells of
+the last output were those of an unbroken run, bit for bit. yt 4.4.2 read the same sum from an AMReX plotfile through the mount as from a disk.
+
+## Across hosts
+
+The machine's kernel has no NFS. Two bindfs mounts with no caching had stood in for it, and found nothing, since caching is the whole difference.
+
+| Stand-in | Against it |
+|---|---|
+| A FUSE driver that imitates NFS | It would have only the faults that were already known |
+| **bindfs, with sizes and names cached for a minute** | Chosen for CI. It holds back no write, and remembers no missing name |
+| **Debian's kernel under QEMU's emulation, with its own server and two clients** | Chosen for `tests/nfs/run.sh`. A job takes 10 s or more. Three clusters at once finished no test in five minutes |
+
+Each client has its own network namespace, host name, mount and caches. They share a kernel, a clock, process IDs and MPI's shared memory. This found two faults:
+
+| Fault | Cause | Now |
+|---|---|---|
+| Appends in turn were refused. On the caching bindfs, a program that wrote at the size that it was told committed half of its records, and nothing said so | The writer's client kept the stub's last byte, and the reader's kept the old size | Both force a `statx`. On NFS, asking for the time also sends the dirty pages, and unlike `fsync` it costs a local disk nothing |
+| h5py with Open MPI's ROMIO was refused at its first strided write | ROMIO's driver for NFS always sieves. Only MPICH was given the prefix `ufs:` | Inside `MPI_File_open`, `statfs` names a local file system |
+
+No mount by a user who is not root was tried: `/dev/fuse` has mode 0600 on that machine.
 
 ## What a tester (a model) found
 

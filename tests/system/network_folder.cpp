@@ -9,3 +9,9 @@ extern "C" int fstatfs(int file, struct statfs* system) noexcept {
   system->f_type = NFS_SUPER_MAGIC;
   return result;
 }
+
+extern "C" int statfs(const char* path, struct statfs* system) noexcept {
+  const auto result = static_cast<int>(syscall(SYS_statfs, path, system));
+  system->f_type = NFS_SUPER_MAGIC;
+  return result;
+}

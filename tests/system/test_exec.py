@@ -11,7 +11,7 @@ from pathlib import Path
 import pytest
 
 from exec_support import PROGRAMS, Site, files_in, preloadable
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, Cluster, wait_for
 
 pytestmark = preloadable
 
@@ -49,6 +49,12 @@ def check_restart(site: Site, flags: list[str], program: list[object], first: st
 def test_h5py(shared: Cluster, run: str, tmp_path: Path, env: dict[str, str]) -> None:
     site = Site(shared, run, tmp_path / "job", env=env)
     check_restart(site, ONE_FILE, [sys.executable, PROGRAMS / "fields.py"], "chk1.h5")
+
+
+def test_romio_in_a_folder_that_calls_itself_nfs(shared: Cluster, run: str, tmp_path: Path) -> None:
+    as_nfs = ["env", f"LD_PRELOAD={BIN.parent}/lib/libnetwork_folder.so"]
+    site = Site(shared, run, tmp_path / "job", env=ROMIO, on_host=as_nfs)
+    check_restart(site, ONE_FILE, [build(tmp_path, "openmpi", "view.c")], "chk1")
 
 
 @pytest.mark.parametrize(("mpi", "source", "flags", "exec_flags", "first"), [
