@@ -84,7 +84,12 @@ std::optional<bool> rename_real(Job& job, const Place& from, const Place& to, co
 }  // namespace
 
 bool has_stub(const Job& job, const std::string& name) {
-  return job.names.matches(name) && about_path(job.stubs.path_of(name));
+  if (!job.names.matches(name)) return false;
+  const std::string path = job.stubs.path_of(name);
+  if (about_path(path)) return true;
+  // MPI-IO looks at the name in all ranks, just before one of them makes it.
+  refresh_folder(AT_FDCWD, job.names.path_of(files::parent_of(name)));
+  return about_path(path).has_value();
 }
 
 bool opens_stub(const Job& job, const std::string& name, int flags) {
