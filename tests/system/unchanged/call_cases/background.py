@@ -42,6 +42,11 @@ def read_back() -> None:
     assert Path("chk.2").read_bytes() == bytes(LARGE) + b"\1" * LARGE
 
 
+def write_next() -> None:
+    Path(f"chk.3.{WORLD.rank}").write_text("third")
+    end()
+
+
 def sync_and_die() -> None:
     os.fsync(os.open("chk.2", os.O_RDONLY))
     os.kill(os.getpid(), signal.SIGKILL)
@@ -53,7 +58,7 @@ def compute() -> None:
 
 
 BY_ALL: dict[str, Callable[[], object]] = {
-    "finalize": lambda: None, "next": partial(save, "chk.3"), "read": read_back, "compute": compute}
+    "finalize": lambda: None, "next": write_next, "read": read_back, "compute": compute}
 BY_ONE: dict[str, Callable[[], object]] = {
     "MPI_Abort": partial(WORLD.Abort, 9), "exit": partial(LIBC.exit, 9), "_exit": partial(os._exit, 9),
     "quick_exit": partial(LIBC.quick_exit, 9), "refusal": lambda: os.lockf(create("chk.2"), os.F_LOCK, 0),
