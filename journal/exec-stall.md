@@ -1,0 +1,47 @@
+# The stall of an unchanged program
+
+The goal is 1.15 times the stall of the library's own calls. It was 1.1 to 1.75 on a busy machine.
+
+A rank is a pipeline of three threads, so its stall is that of the slowest, plus the steps before the first byte and after the last. For 64 MiB with TLS, the library's calls take about 5 ms of the
+program's thread, 35 of the packer's and 32 of the network's. So the packer's extra work counts in full, and the program's only where no core is spare.
+
+| Extra, by `perf` | Thread | ms for 64 MiB, before | Change | After |
+|---|---|---|---|---|
+| The search for the grid of each untyped frame | Packer | 8.5 | Its rows and planes stand for up to 15 more frames, while three samples cost the same | 2.3 |
+| The digest of each write | Program | 5 to 6.6 | ISA-L's CRC-64 for XXH3, a MiB at a time, just after its copy | 1.6 to 2.5 |
+| Folding rows of 1 KiB | Program | 3.4 | In place | Under 1.4 |
+| Copying small writes into the log's block | Program | 4 to 7 | None | |
+| Checking the pages of a file in rows | Program, at the end | 3 to 4 | None. The last MiB are packed meanwhile | |
+| A copy of the communicator at each open | All, at the start | Not measured alone | Gone for a file of all ranks | |
+
+From `MPI_File_open` to the first write took 4 to 14 ms, with that copy. The census and the exchange of extents take under 1 ms.
+
+With the search reused, the fast codec's ratios on files of AMReX and LAMMPS, and on a mix of those, changed by under 0.4%.
+
+## What failed
+
+- The benchmark first showed 1.05 for every case. Its buffer had been made smaller, so all waited for an archive of 100 MB/s.
+- Reusing the elements' width and alignment too saved another 0.8 ms, and took AMReX's ratio from 1.85 to 1.36. A text header before each box shifts the alignment, and a
+  guess from a frame with two of them is equally poor for all that follow, so it stood.
+- Samples without the planes let rows of 2 in planes of 30 stand for a mesh of 47.
+
+## Where the links are the limit
+
+With links of 25 MB/s, the library's typed blocks get the modelled codec and shrink 2.01 times. The same bytes as files shrank 1.69 to 1.84 times, and stalled 1.23 to 1.37 times as long
+(one checkpoint each, at a load of 55, which takes the better narrow codec away too). So both goals are missed there.
+
+The packer was made to guess a group of floats from the survey's grid. That is in the history, and was taken out again. At the best effort:
+
+| File | Narrow | With guessed groups |
+|---|---|---|
+| The benchmark's | 1.84 | 2.00 |
+| AMReX, boxes of 16 and of 64 | 1.40, 1.95 | 1.40, 1.95 |
+| Athena++ | 4.06 | 3.84 |
+| LAMMPS | 2.06 | 2.10 |
+
+It took about three times the CPU, and would have met the goal only for made-up data. Real files need their boxes' bounds, which the sizes of the program's calls might give.
+
+## Against a slow file system
+
+`bench/exec.sh DIR slow` caps a bindfs mount at a tenth of the rate at which the library's calls save. At a load of 45, that was 253 MB/s, and files took 7.3 times as long as `cairn exec`
+in blocks, 6.4 in rows and 12.4 by `ofstream`.
