@@ -17,12 +17,14 @@ def job(options: argparse.Namespace, cluster: Cluster, rank_bytes: int, *flags: 
     seen = cluster.bench("--empty-ranks", 0, "--restart-ranks", options.ranks, *flags,
                          size=options.ranks * rank_bytes, versions=options.versions)
     each = 1e3 / options.ranks
-    figures = {"first_cpu": seen["client_cpu_s"]["each"][0] * each, "cpu": seen["client_cpu_s"]["median"] * each,
+    figures = {"first_cpu": seen["client_cpu_s"]["each"][0] * each,
+               "cpu": seen["client_cpu_s"]["median"] * each,
                "nodes_cpu": (cluster.node_cpu_s() - before) * each / options.versions,
                "first_stall": seen["stall_s"]["each"][0], "stall": seen["stall_s"]["median"],
                "ratio": seen["compression_ratio"]}
     if "--no-restart" not in flags:
-        figures |= {"restart": seen["restart_s"]["buffer"], "restart_cpu": seen.get("restart_cpu_s", 0) * each}
+        figures |= {"restart": seen["restart_s"]["buffer"],
+                    "restart_cpu": seen.get("restart_cpu_s", 0) * each}
     return figures
 
 
