@@ -31,14 +31,15 @@ Which of these mattered most on the real machines is not known.
 | Turns by themselves: the first stall, s | 4.71, 4.67, 4.61 | 4.31, 4.32, 4.27 |
 | A later stall, while crowded ranks still compressed hard; and with the fast codec | 4.12; 4.12, 4.17 | 3.84; 4.07, 4.08 |
 | The restart, s | 3.71, 3.85, 3.80 | 3.49, 3.73, 3.81 |
-| All of these: the restart of the 640 ranks, s, one run | 4.7 | 3.6 |
-| Their stalls, where five cores were the limit | 6.4, 3.6 | 6.4, 3.8 |
+| All of these, for the 640 ranks on five cores: two stalls and the restart, s. The links need 3.4, 3.4 and 1.7. With the turn taken by the packer, at a load of 170 | 6.4, 3.6; 4.7 | 6.4, 3.8; 3.6 |
+| With the turn taken by the put, as now, at a load of 50. This build also had the shorter commit | 6.4, 3.6; 3.4 | 4.2, 3.6; 2.8 |
 | A large job's first segments keep their slots: CPU of versions 2 to 4 of 4 KiB, ms. 256 ranks, 8 nodes | 2.6, 2.0, 1.6 | 1.4, 1.2, 1.2 |
 
 The parts of the first two rows were not timed apart. Nor was a client's map, which is now updated in place: each change of a node's fill had copied
 all placement groups, which is 4,096 allocations at 256 nodes.
 
 The slower beat has a price. A large job's rank finds that its home is silent after up to 1.6 s, and not 0.8.
+Beside frozen clients (`bench/fairness.cpp`), six times lay from 0.91 to 1.06 s before, and from 0.91 to 1.16 after.
 
 ## How to start ranks in turn
 
