@@ -51,6 +51,11 @@ class Spoolers(Writers):
                 self.job.close()
                 stop.wait(2)
 
+    def fill(self, version: int, attempt: int = 0, who: list[int] | None = None) -> bool:
+        """Puts enough for some of it to pass through the disk."""
+        return (super().fill(version, attempt, who)
+                and self.step("put", version, attempt, [0], sizes={"large": 3 * SPOOL_BYTES}))
+
     def lose_the_host(self, folder: Path) -> None:
         if version := self.start_doomed("kill"):
             puts = [self.job.send(rank, "put", version=version, sizes={f"{rank}/more": 2 * SPOOL_BYTES})
