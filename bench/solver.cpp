@@ -8,7 +8,6 @@
 #include <cairn/mpi.hpp>
 
 #include <algorithm>
-#include <numeric>
 
 #include "cli/bench/source.hpp"
 #include "p4est/checkpoint.hpp"
@@ -29,13 +28,21 @@ struct Way {
   std::optional<cairn::Run> run;
   bool background = false;
   std::vector<double> periods, blocked, reductions;
-  /// Until a quarter of the cycles are done. The background has ended by then, and there is less noise.
-  std::vector<double> quarters;
+  std::vector<double> background_cpu;
 };
 
 double quantile(std::vector<double> values, double share) {
+  if (values.empty()) return 0;
   std::ranges::sort(values);
   return values[static_cast<std::size_t>(share * static_cast<double>(values.size() - 1))];
+}
+
+double cpu_of_other_threads() {
+  timespec own{};
+  timespec all{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &own);
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &all);
+  return static_cast<double>(all.tv_sec - own.tv_sec) + 1e-9 * static_cast<double>(all.tv_nsec - own.tv_nsec);
 }
 
 double now_for_all() {
@@ -60,6 +67,7 @@ class Job {
   void period(Way& way, int cycles) {
     const Forest forest(p4est_copy(first_.get(), /*copy_data=*/1));
     const double began = now_for_all();
+    const double cpu = cpu_of_other_threads();
     std::optional<cairn::Commit> commit;
     if (way.run) commit = checkpoint(*way.run, *forest).start_commit(way.background);
     if (commit && !way.background) commit->wait();
@@ -71,10 +79,9 @@ class Job {
       const double before = MPI_Wtime();
       MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
       if (!commit || !way.background || !commit->ready()) way.reductions.push_back(MPI_Wtime() - before);
-      if (cycle != cycles / 4) continue;
-      if (commit) commit->wait();
-      way.quarters.push_back(now_for_all() - began);
     }
+    if (commit) commit->wait();
+    way.background_cpu.push_back(cpu_of_other_threads() - cpu);
     way.periods.push_back(now_for_all() - began);
   }
 
@@ -98,16 +105,18 @@ class Job {
 
 void measure(const char* folder, std::size_t bytes, int rounds) {
   Job job(folder, bytes);
-  const auto run = [](const char* name, const cairn::StoreOptions& options) {
-    return cairn::Store::connect(options).run(name);
+  const auto run = [&](const char* name, const cairn::StoreOptions& options) {
+    return cairn::Store::connect(options).run(fmt::format("{}-{}", name, job.me.job));
   };
   const cairn::StoreOptions blocking{.effort = cairn::StoreOptions::Effort::fast, .spool = "off"};
 
   constexpr int trial_cycles = 30;
   Way trial{"trial", run("trial", blocking)};
-  for (int i = 0; i < 2; ++i) job.period(trial, trial_cycles);
-  const double stall = trial.blocked.back();
-  auto cycles = static_cast<int>(10 * stall / (trial.periods.back() - stall) * trial_cycles);
+  Way alone{"alone"};
+  for (Way* way : {&alone, &alone, &trial, &trial}) job.period(*way, trial_cycles);
+  // The background has ended by then, and more cycles would only add noise.
+  auto cycles =
+      static_cast<int>(2.5 * quantile(trial.blocked, 0) / quantile(alone.periods, 0) * trial_cycles);
   MPI_Bcast(&cycles, 1, MPI_INT, 0, MPI_COMM_WORLD);
 
   // With the default memory, little of so small a state would reach the disk.
@@ -118,14 +127,12 @@ void measure(const char* folder, std::size_t bytes, int rounds) {
     for (Way& way : ways) job.period(way, cycles);
   }
   if (job.me.rank != 0) return;
-  const auto total = [](const std::vector<double>& times) { return std::reduce(times.begin(), times.end()); };
-  const auto added = [&](const Way& way, std::vector<double> Way::* times) {
-    return 100 * (total(way.*times) - total(ways[0].*times)) / total(ways[0].periods);
-  };
+  const double interval = 10 * quantile(ways[1].blocked, 0.5);
   for (const Way& way : ways) {
-    fmt::print("{}: {:+.2f}%, in first quarters {:+.2f}%; periods {:.2f}; blocked {:.3f}; ", way.name,
-               added(way, &Way::periods), added(way, &Way::quarters), fmt::join(way.periods, " "),
-               fmt::join(way.blocked, " "));
+    const double added = quantile(way.periods, 0.5) - quantile(ways[0].periods, 0.5);
+    fmt::print("{}: {:+.2f}% of {:.1f} s; periods {:.2f}; blocked {:.3f}; background CPU {:.3f}; ", way.name,
+               100 * added / interval, interval, fmt::join(way.periods, " "), quantile(way.blocked, 0.5),
+               quantile(way.background_cpu, 0.5));
     fmt::print("{} MPI_Allreduce, us: median {:.0f}, p90 {:.0f}, p99 {:.0f}\n", way.reductions.size(),
                1e6 * quantile(way.reductions, 0.5), 1e6 * quantile(way.reductions, 0.9),
                1e6 * quantile(way.reductions, 0.99));

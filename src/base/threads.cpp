@@ -10,6 +10,7 @@
 #include "base/address_space.hpp"
 #include "base/limits.hpp"
 #include "base/result.hpp"
+#include "base/thread_cpus.hpp"
 
 namespace cairn {
 namespace {
@@ -32,7 +33,10 @@ std::jthread start_thread(std::function<void(std::stop_token)> work) {
   try {
     constexpr std::size_t usual_stack_bytes = 8 * MiB;
     if (!address_space_has(usual_stack_bytes)) throw std::system_error(ENOMEM, std::generic_category());
-    return std::jthread(std::move(work));
+    return std::jthread([work = std::move(work)](std::stop_token stop) {
+      move_to_thread_cpus();
+      work(std::move(stop));
+    });
   } catch (const std::system_error& error) {
     note_lack_of_threads();
     fail(Errc::io,

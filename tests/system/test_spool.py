@@ -181,6 +181,22 @@ def test_the_clients_file_sets_the_spool_and_the_benchmark_shows_what_is_lost(
     assert "CAIRN_SPOOL_SIZE" in cluster.run("ls", code=2).err
 
 
+def test_the_librarys_threads_run_on_the_cpus_that_are_named(cluster: Cluster, spooler: Spooler) -> None:
+    own = os.sched_getaffinity(0)
+    job = spooler(CAIRN_CPUS=f"{max(own)},8000-8001")
+    succeed(job.step("begin", version=1))
+    put(job, 1)
+    process = job.ranks[0].process.pid
+    threads = [int(name) for name in os.listdir(f"/proc/{process}/task")]
+    # A sanitizer has a thread too.
+    assert sum(os.sched_getaffinity(thread) == {max(own)} for thread in threads) >= max(2, len(threads) - 2)
+    assert os.sched_getaffinity(process) == own
+    for wrong in ("8000", "9000", "3-1", "0,", "-1", "0-", "all"):
+        cluster.env["CAIRN_CPUS"] = wrong
+        assert "CAIRN_CPUS" in cluster.run("ls", code=2).err
+    del cluster.env["CAIRN_CPUS"]
+
+
 def test_the_example_saves_and_restarts(cluster: Cluster) -> None:
     assert "saved step 30" in cluster.run(program="background").text
     assert "saved step 60" in cluster.run(program="background").text

@@ -1,6 +1,7 @@
 #include <cstdlib>
 
 #include "base/text.hpp"
+#include "base/thread_cpus.hpp"
 #include "base/units.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/cluster/recover.hpp"
@@ -26,6 +27,19 @@ void choose_spool(const StoreOptions& options, SpoolConfig& spool) {
   }
 }
 
+/// Ranks that wait for each other all lose the time that the background takes from any one. It is unset
+/// because only a site knows which CPUs are spare. Set it where ranks are bound to theirs. See
+/// journal/spool.md.
+void choose_cpus() {
+  const char* list = std::getenv("CAIRN_CPUS");
+  if (list == nullptr || *list == '\0') return;
+  try {
+    choose_thread_cpus(list);
+  } catch (const Invalid& error) {
+    fail(Errc::invalid, "CAIRN_CPUS is {}; {}", quote(list), error.what());
+  }
+}
+
 ClientConfig find_config(const StoreOptions& options) {
   if (!options.archive.empty()) return {.archive = find_archive(options.archive)};
   const char* variable = std::getenv("CAIRN_CONFIG");
@@ -44,6 +58,7 @@ Store Store::connect(const StoreOptions& options) {
     fail(Errc::invalid, "the client's memory must be at least {}",
          format_size(limits::min_client_memory_bytes));
   }
+  choose_cpus();
   return Store(make_process_owned<client::Context>(find_config(options), options));
 }
 

@@ -81,13 +81,13 @@ void SpreadCells::transfer(const DeviceCopy& copy, Direction direction, const fo
 
   auto span = static_cast<std::int64_t>(cell_bytes);
   std::int64_t before = 0;
-  std::int64_t step = 0;
+  std::int64_t step = 1;
   std::size_t outer = 0;
   for (std::size_t axis = 0; axis < tile.dimensions; ++axis) {
     const std::int64_t reach = (tile.count(axis) - 1) * strides[axis];
     span += std::abs(reach);
     before -= std::min<std::int64_t>(reach, 0);
-    if (reach != 0 && std::abs(strides[axis]) > step) step = std::abs(strides[outer = axis]);
+    if (reach != 0 && std::abs(strides[axis]) >= step) step = std::abs(strides[outer = axis]);
   }
   const std::int64_t inner = span - (tile.count(outer) - 1) * step;
   if (const bool sparse = step - inner > widest_copied_gap; sparse || span > device_window_bytes) {

@@ -10,6 +10,7 @@ enum { device_bytes = 128 << 20 };
 
 /// That many zeros, which last as long as the process.
 static inline char* device_allocate(void) {
+  // NOLINTNEXTLINE(modernize-use-nullptr): it is also C.
   char* device = (char*)mmap(NULL, 2 * device_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (mprotect(device + device_bytes, device_bytes, PROT_READ | PROT_WRITE) != 0) abort();
   return device;

@@ -1,5 +1,5 @@
 // Memory that only a copy function can reach.
-#define _DEFAULT_SOURCE
+#define _DEFAULT_SOURCE  // NOLINT(bugprone-reserved-identifier)
 #include "check.h"
 #include "device.h"
 
