@@ -2,6 +2,7 @@
 
 import subprocess
 from collections.abc import Iterator
+from pathlib import Path
 from typing import Any, Literal
 
 import numpy as np
@@ -10,7 +11,7 @@ from numpy.typing import NDArray
 
 import cairn
 
-from .support import PATIENCE_S, MiB, assert_same, bytes_received, noise, save
+from .support import PATIENCE_S, MiB, assert_same, bytes_received, noise, paused, save
 
 
 def related(*cells: int, dtype: str = "f8") -> NDArray[Any]:
@@ -154,3 +155,24 @@ def test_a_neighbour_that_does_not_fit_its_shape_is_refused(best: cairn.Run, pla
     tx = best.begin(1)
     put_apart(tx, "blocks", 0, u)
     pytest.raises(cairn.Invalid, tx.put_stream, "odd", iter(related(planes, 40, 48)[0]), u.dtype, u[0].shape)
+
+
+def test_the_background_compresses_hard_only_while_the_drain_lags(small_cluster: Path) -> None:
+    u = related(16, 40, 48)
+    with cairn.connect(small_cluster / "client.toml", memory_bytes=128 * MiB) as store:
+        run = store.run("lagging")
+
+        def share_stored(version: int) -> float:
+            tx = run.begin(version)
+            put_apart(tx, "blocks", version, u)
+            tx.commit_async().wait()
+            return run.open(version).info.stored_bytes / u.nbytes
+
+        assert share_stored(1) > 0.8
+        assert run.persist(1, PATIENCE_S)
+        with paused(small_cluster, "archive.pid"):
+            for version in (2, 3):
+                tx = run.begin(version)
+                tx.put("filler", np.random.default_rng(version).bytes(17 * MiB))
+                tx.commit_async().wait()
+            assert share_stored(4) < 0.35

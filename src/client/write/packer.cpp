@@ -50,9 +50,14 @@ void Packer::add(std::span<const Piece> pieces, bool in_background) {
   flush_waiting();
 }
 
+bool Packer::spare_the_drain() {
+  spares_drain_ = context_.options.effort == Wanted::automatic;
+  return spares_drain_;
+}
+
 format::Effort Packer::effort() const {
   if (!context_.options.compress) return format::Effort::none;
-  if (context_.options.effort == Wanted::best) return format::Effort::best;
+  if (context_.options.effort == Wanted::best || spares_drain_) return format::Effort::best;
   return context_.options.effort == Wanted::fast || in_background_ ? format::Effort::fast
                                                                    : context_.effort_budget.effort();
 }
@@ -63,7 +68,7 @@ std::size_t Packer::wide_bytes() const {
   const std::size_t affordable = affordable_bytes();
   if (options.effort == Wanted::best) return std::min(affordable, limits::wide_frame_bytes);
   const bool spare_time = !in_background_ && context_.effort_budget.models(backlog());
-  return spare_time ? std::min(affordable, automatic_wide_bytes) : 0;
+  return spare_time || spares_drain_ ? std::min(affordable, automatic_wide_bytes) : 0;
 }
 
 double Packer::backlog() const {

@@ -35,6 +35,8 @@ class Packer {
 
   /// While the application computes, `in_background` spares its cores, unless the user has fixed the effort.
   void add(std::span<const Piece> pieces, bool in_background = false);
+  /// Takes the best effort from now on, and returns true, unless the user has fixed the effort.
+  bool spare_the_drain();
   /// Sends what is left.
   KeyList& finish();
 
@@ -131,6 +133,7 @@ class Packer {
   std::size_t capacity_ = 0;
   std::size_t sealed_bytes_ = 0;
   bool in_background_ = false;
+  bool spares_drain_ = false;
 
   Shared shared_;
   Neighbours neighbours_;

@@ -99,6 +99,7 @@ Writer::Writer(Turn turn, Context& context, commit::Report& report, VersionId ve
     fail(Errc::refused, "the nodes run an older release than this client; upgrade them");
   txn_ = admitted.txn;
   nonce_ = admitted.nonce;
+  drain_lags_ = admitted.drain_lags;
   if (options.reuse > 0) reuse_.emplace(context.sent, SentBlocks::Rank(run_, me.rank), txn_, admitted.lender);
   // It waits only once it is admitted, or the ranks that are ahead would count it as absent.
   for (const auto& earlier : std::exchange(turn.awaited, {})) {
@@ -422,6 +423,8 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
     // The puts guessed wrong: the caller waits, and the links leave time for a better codec.
     repacks |= spools_ && !in_background_ && context_.options.effort == StoreOptions::Effort::automatic &&
                context_.effort_budget.effort() == format::Effort::best;
+    // A full buffer would cost the solver more than the best codec does.
+    if (drain_lags_ && in_background_) repacks |= packer.spare_the_drain();
     if (repacks) {
       for (Piece& piece : batch->pieces) packer.add(std::array{unpacked(std::move(piece))});
     } else {

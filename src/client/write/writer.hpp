@@ -100,6 +100,7 @@ class Writer {
   std::shared_ptr<Gauge> gauge_;
   TxnId txn_ = TxnId::none;
   std::uint32_t nonce_ = 0;
+  bool drain_lags_ = false;
   const bool spools_;
   Clock::duration turn_wait_{0};
   PutQueue intake_;

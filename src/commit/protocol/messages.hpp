@@ -133,6 +133,7 @@ struct Verdict {
   std::uint32_t nonce = 0;              ///< For the names of the rank's packs.
   std::optional<HighWater> high_water;  ///< Once the version has committed.
   TxnId lender = TxnId::none;           ///< The version whose bytes the rank may refer to.
+  bool drain_lags = false;
 
   bool final() const { return state != State::open; }
   bool refusal() const { return final() && txn == TxnId::none; }

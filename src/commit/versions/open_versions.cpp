@@ -125,6 +125,7 @@ TxnId OpenVersions::open(const Report& report) {
   if (report.source) version.reader = writing.rank;
   version.damages = state_.roster.damages();
   version.watched = true;
+  version.drain_lags = state_.ledger.unpersisted_totals().footprint > state_.roster.live_capacity() / 2;
   version.bytes_known = true;
   return record.txn;
 }
@@ -288,7 +289,8 @@ void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
                .allowed = rank.room + slack,
                .report_within = std::min(version.options.deadline / 16, timing::routine_report),
                .nonce = version.rank_nonce,
-               .lender = version.record.inherits() ? TxnId::none : version.record.base.value_or(Base{}).txn});
+               .lender = version.record.inherits() ? TxnId::none : version.record.base.value_or(Base{}).txn,
+               .drain_lags = version.drain_lags});
 }
 
 void OpenVersions::abort(TxnId txn, Errc code, std::string_view reason) {
