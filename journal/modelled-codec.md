@@ -129,3 +129,30 @@ Each figure is one version of one run.
 
 So the aim of 0.58 is narrowly missed. On the faster links the mean is 5% shorter, but one version took 6% longer, for nearly three times the CPU. In the run with readers,
 a cell's p99 was 269 ms with the default and 315 ms with the fast codec, and 183 against 190 ms during a checkpoint: the queues on the links set it, and not the frame.
+
+## A second pass
+
+The sections above describe the first build. Speeds here are of CPU time, old and new in turn, at a load of 30 to 80.
+
+| Change, each by itself | Effect |
+|---|---|
+| No context waits for the cell before | 0.04 to 0.35% more bytes, Dedalus most. Using the cell two back regained nothing |
+| With that, the writer predicts by vectors, and two rANS states take turns | Encoding 1.2 to 1.5 times as fast, and decoding too. Not timed apart |
+| A running mean of errors over rows | 0 to 0.2% worse. Dropped |
+| One earlier variable's residual guides the prediction | Athena 1.327 to 1.331: its energy follows its density. A model of all taps together gained 0.07 bits a value more |
+| A floor under each sample's roughness in the fit | Up to 0.4% |
+| A row is mixed only if that saves half a bit a cell | Float32 0.35% on Rayleigh-Taylor |
+| Slabs grow by their derived variables, up to 128 Ki values | The default goes from 2.61 to 2.91 on Meep, and from 2.19 to 2.22 |
+
+Three small solvers written for a check gave, old and new with nearly the final constants: Euler 1.762 and 1.768, Gray-Scott 1.358 and 1.384, a wave 3.473 and 3.486.
+Float32 encodes at 160 to 245 MB/s and decodes at 210 to 355, so it still misses 200 and 300 on some data. Mixed rows, with two symbols a cell, take half of the decoder's time on Rayleigh-Taylor.
+
+**Where the stall goes.** With 250 MB a rank it was 0.614 of the raw bytes' time. The bytes at 2.19 with parity are 0.522. Frames left to the narrow codecs, at the start
+and after each lost time slice, added 0.030. Packet headers at an MTU of 1,500 add 0.025 (computed). The remaining 0.037 is 0.17 s that I did not trace: the first segment, the commit, and the last version's drain.
+Now the writer models whenever a segment is still on its way (more, before it has ever waited), and stops if the links catch up. The 16-fold penalty gave way to one rule: a thread that gets under two thirds of a
+core uses the fast codec. Before, waits for crowded nodes bought effort that crowded them further. On a machine with more work than cores, that rule often keeps the codec off.
+
+**Narrow frames stay at 256 KiB.** At 32 KiB a cell would fetch 14 to 25 kB in place of 136 to 206. The four data sets would be 0.5 to 2.6% larger, but smooth waves 4.5% (fast) and 9% (careful), and
+encoding about a sixth slower. At 64 KiB the waves still lose 2 to 4%, and a cell fetches 39 to 51 kB. That breaks the limit of 2%, and the stall comes first. `codec_bench` prints these.
+
+On one busy machine with four nodes, a cell of Rayleigh-Taylor took 0.75, 0.70 and 1.5 ms at the median with the efforts `fast`, `auto` and `best`, and 6.6, 5.0 and 5.7 ms at p99, in one run of 1,500 reads each.
