@@ -95,6 +95,8 @@ template <class T>
 template <class T>
 [[gnu::noinline]] std::size_t first_source_of_floats(ByteView raw, const Cube& cube, std::size_t first) {
   constexpr double least_share = 0.25;
+  const std::size_t cells = cube.cells();
+  require(cells > 0, "a cube has cells");
   const Variables<Bits<T>> variables(cube);
   variables.read(raw);
   std::size_t source = first;
@@ -103,7 +105,7 @@ template <class T>
         find_formula<T>(cube, v, variables.first() + v * cube.cells(), best_isa(), least_share);
     for (const auto& [operation, distance] : formula.steps) {
       if (operation == Operation::load)
-        source = std::min(source, v - std::min(v, (distance + cube.cells() / 2) / cube.cells()));
+        source = std::min(source, v - std::min(v, (distance + cells / 2) / cells));
     }
   }
   return source;

@@ -105,6 +105,7 @@ struct SymbolStream {
       std::swap(state, other);
       const std::uint64_t start = notes[i] >> 16;
       const std::uint64_t share = notes[i] & 0xffff;
+      if (share == 0) __builtin_unreachable();  // Odds leave each symbol at least 1.
       const bool full = state >> (63 - odds_bits) >= share;
       notes[first - 1] = state;
       first -= full;
