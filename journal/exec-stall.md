@@ -45,3 +45,8 @@ It took about three times the CPU, and would have met the goal only for made-up 
 
 `bench/exec.sh DIR slow` caps a bindfs mount at a tenth of the rate at which the library's calls save. At a load of 45, that was 253 MB/s, and files took 7.3 times as long as `cairn exec`
 in blocks, 6.4 in rows and 12.4 by `ofstream`.
+
+## Between checkpoints
+
+A meeting takes a small allreduce of 4 ranks from 2.1 to 4.5 µs. At a load of 20, LAMMPS took 1.61 s (1.55 to 1.86 in 6 runs) under `cairn exec`, and 1.54 (1.50 to 1.89) without.
+That is too noisy to show the goal of 1%, or its miss.

@@ -108,12 +108,14 @@ The machine's kernel has no NFS. Two bindfs mounts with no caching had stood in 
 | **bindfs, with sizes and names cached for a minute** | Chosen for CI. It holds back no write, and remembers no missing name |
 | **Debian's kernel under QEMU's emulation, with its own server and two clients** | Chosen for `tests/nfs/run.sh`. A job takes 10 s or more. Three clusters at once finished no test in five minutes |
 
-Each client has its own network namespace, host name, mount and caches. They share a kernel, a clock, process IDs and MPI's shared memory. This found two faults:
+Each client has its own network namespace, host name, mount and caches. They share a kernel, a clock, process IDs and MPI's shared memory. This found four faults:
 
 | Fault | Cause | Now |
 |---|---|---|
 | Appends in turn were refused. On the caching bindfs, a program that wrote at the size that it was told committed half of its records, and nothing said so | The writer's client kept the stub's last byte, and the reader's kept the old size | Both force a `statx`. On NFS, asking for the time also sends the dirty pages, and unlike `fsync` it costs a local disk nothing |
 | h5py with Open MPI's ROMIO was refused at its first strided write | ROMIO's driver for NFS always sieves. Only MPICH was given the prefix `ufs:` | Inside `MPI_File_open`, `statfs` names a local file system |
+| With the plain driver, `MPI_File_open` found no file | All ranks look at the name before one makes it, and a client remembers that it was missing | A miss refreshes the folder, and looks again |
+| `many_calls` lists other names than it expects, and in `deleted_by_a_child`, `rm` cannot remove the folder | It seems that NFS renames the stubs that are held open to keep their inodes' numbers | **Not mended.** A hard link in the private folder could hold the number instead |
 
 No mount by a user who is not root was tried: `/dev/fuse` has mode 0600 on that machine.
 
