@@ -73,9 +73,9 @@ void SweepPlan::start(const Record& record, Sweep& sweep) {
     }
     set_conditions(task, ledger, record.run);
     task.fallback_seen = task.fallback && has_seen(sweep.look, *task.fallback);
-    std::size_t tasks = 0;
+    std::size_t tasks = sweep.spread->lanes();
     for (const auto& [txn, other] : running_) {
-      if (&other == &sweep || !other.failing_since) tasks += other.spread->lanes();
+      if (&other != &sweep && !other.failing_since) tasks += other.spread->lanes();
     }
     task.names_per_s = std::max<std::size_t>(1, (SweepTask::cluster_names_per_s - stray_names_per_s) / tasks);
     return task;

@@ -1,5 +1,6 @@
 #include "node/staging/span_queue.hpp"
 
+#include "base/result.hpp"
 #include "format/pack_numbers.hpp"
 
 namespace cairn::node {
