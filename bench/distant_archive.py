@@ -84,7 +84,7 @@ def make_certificate(cluster: Cluster, folder: Path) -> str:
 
 
 @contextlib.contextmanager
-def distant_cluster(options: argparse.Namespace) -> Iterator[DistantCluster]:
+def distant_cluster(options: argparse.Namespace, capacity: int) -> Iterator[DistantCluster]:
     with tempfile.TemporaryDirectory(prefix="cairn-distant-", dir=options.folder) as folder:
         cluster = DistantCluster(options, Path(folder, "cluster"))
         cluster.environment.update(AWS_ACCESS_KEY_ID="bench", AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
@@ -97,7 +97,7 @@ def distant_cluster(options: argparse.Namespace) -> Iterator[DistantCluster]:
                 assert service.stdout
                 scheme = "https" if options.https else "http"
                 cluster.endpoint = f"{scheme}://{service.stdout.readline().split()[-1]}"
-                cluster.cairn("up", cluster.folder, "--nodes", options.nodes, "--capacity", 8 * options.bytes,
+                cluster.cairn("up", cluster.folder, "--nodes", options.nodes, "--capacity", capacity,
                               "--tls", "always", "--archive", "s3://bucket", "--archive-endpoint",
                               cluster.endpoint, *(() if options.https else ("--archive-tls", "off")))
                 if options.node_memory:
@@ -130,9 +130,8 @@ def restart(cluster: DistantCluster) -> Figures:
 PARTS = {"drain": drain, "restart": restart}
 
 
-def main() -> None:
-    parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--only", choices=PARTS)
+def cluster_parser(description: str | None) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
     parser.add_argument("--build", type=lambda text: Path(text).resolve(), default=BIN.parent)
     parser.add_argument("--folder", default="/dev/shm")
     parser.add_argument("--nodes", type=int, default=4)
@@ -144,10 +143,16 @@ def main() -> None:
     parser.add_argument("--latency-ms", type=int, default=100)
     parser.add_argument("--https", action="store_true", help="TLS to the archive too")
     parser.add_argument("bench_flags", nargs="*", help="after --, for `cairn bench`")
+    return parser
+
+
+def main() -> None:
+    parser = cluster_parser(__doc__)
+    parser.add_argument("--only", choices=PARTS)
     options = parser.parse_args()
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is removed.
     for part in [options.only] if options.only else PARTS:
-        with distant_cluster(options) as cluster:
+        with distant_cluster(options, 8 * options.bytes) as cluster:
             figures = {**PARTS[part](cluster), "load": os.getloadavg()[0]}.items()
         print(part, *(f"{name}={value:.{0 if value >= 100 else 2}f}" for name, value in figures), flush=True)
 
