@@ -45,6 +45,32 @@ On 16 real machines, at 6692568, the third and fourth stall were 19.9 and 32.3 s
 - **That an early start costs the older version no more than the overlap.** The archive shares its link among uploads, not versions,
   and the older has few left. Order within a node is not enough either, as nodes finish seconds apart.
 
+## Again, with many nodes for one archive
+
+On 64 real nodes, a first version whose bytes needed 23 s was persisted after 47. `bench/loop.py` shows the same on one machine, with an archive of 60 MB/s, 100 ms away,
+and a version every 0.6 of the time that its bytes need. Each cell is one run on a loaded machine: the first version's time over that need, and the share of the archive's rate.
+
+| | 16 nodes, packs of 10 MB | 32 nodes, packs of 2.4 MB |
+|---|---|---|
+| The rule above | 1.84; 0.985 | 1.94; 0.979 |
+| Release when all is sent, or after 8 s of a low rate | 1.09; 0.966 | 1.43; 0.963 |
+| **And three quarters of the shares are done** | 1.10; 0.975 | 1.59 and 1.35; 0.973 |
+| The old rule, and a stand-in whose sockets hold 256 KiB | 1.07; 0.982 | 1.20; 0.971 |
+| **The new rule and that stand-in** | 1.07; 0.979 | 1.17; 0.972 |
+
+The log's entry takes 0.9 s, which is 0.04 and 0.09 of those.
+
+The stand-in caps its rate where it reads its sockets, and the kernel took 1.4 MB of each upload ahead of that: up to 280 MB, or half a version. Uploads that
+begin together also end together, and while those buffers emptied, the nodes sent nothing. Half a second of that released the next version. A node with a fifth pack for its four
+streams then sent it beside 60 uploads of the newer version, which took a whole round.
+
+So both were at fault. A link does not buffer so much, and the stand-in no longer does. But a server with slow disks would, and there the new rule helps, though not fully when half a version
+fits in its buffers.
+
+Reading the rule showed one more fault, which only a real size can meet. An eighth of a drain of 600 s is 75 s, but nodes end a hold after 30. The next version now starts at most 10 s ahead.
+
+Twenty checkpoints of 1.25 GB every 14 s on 16 nodes, with readers, retention and 125 MB/s, then drained at 0.98 of the rate. Each was persisted after 11.1 to 11.5 s, and none stalled for over 0.6.
+
 ## Left as it is
 
 A share that fails, as when its node dies, releases the next version and then competes with it. It also goes whole to one node,

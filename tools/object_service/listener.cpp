@@ -46,6 +46,8 @@ Descriptor listen_on(const std::string& address) {
   const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, ::freeaddrinfo);
   Descriptor socket(::socket(found->ai_family, SOCK_STREAM, 0));
   set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  // The cap stands for a link. The kernel would else take megabytes of each upload ahead of it.
+  set_option(socket, SOL_SOCKET, SO_RCVBUF, 128 * 1024);
   if (::bind(socket.get(), found->ai_addr, found->ai_addrlen) != 0 ||
       ::listen(socket.get(), SOMAXCONN) != 0) {
     fail_errno("cannot listen on " + address);

@@ -9,6 +9,8 @@ constexpr Millis sample_period = 250ms;
 constexpr Millis telling_spell = 2s;
 // Nodes report every 100 ms, so less than this is mostly noise.
 constexpr Millis shortest_measure = 300ms;
+// Uploads that began together end together, and send nothing while the archive empties its buffers.
+constexpr Millis longest_dip = 8s;
 constexpr Millis stall = 10s;
 constexpr double longest_forecast_ms = 1e12;
 
@@ -67,7 +69,9 @@ DrainPace DrainMeter::pace() const {
 
 bool DrainMeter::link_is_full() const {
   if (samples_.size() < 2) return false;
-  const Sample& lately = samples_.rbegin()[1];
+  const Sample& lately = *std::find_if(samples_.begin(), samples_.end() - 2, [this](const Sample& sample) {
+    return now_.at - sample.at <= longest_dip;
+  });
   return (now_.sent - lately.sent) * 1000 / (now_.at - lately.at).count() > pace().bytes_per_s / 2;
 }
 

@@ -12,6 +12,8 @@ constexpr std::size_t most_tried_drains = 64;
 constexpr std::size_t most_passed_over = 256;
 constexpr std::size_t most_published = 64;
 constexpr std::size_t most_compared = 256;
+// Well within the time after which a node ends a hold by itself.
+constexpr Millis time_to_gather = 10s;
 
 /// Enough of each incarnation's oldest logged versions to know them again in a backup's log.
 std::vector<Record> oldest_logged(const Ledger& ledger) {
@@ -149,9 +151,13 @@ void DrainPlan::drain_data(bool repairing) {
       lane.places -= lane.places > 0 && (well || !tries_more) ? 1 : 0;
       if (is_small) continue;
       lane.bytes += record.totals.stored_bytes;
-      const bool ending = spread.mostly_done() || (spread.all_started() && meter_.nearly_sent(lane.bytes));
+      const bool needs_link =
+          well && !(meter_.all_sent(lane.bytes) && spread.mostly_done()) && meter_.link_is_full();
+      const bool ending =
+          (spread.mostly_done() || (spread.all_started() && meter_.nearly_sent(lane.bytes))) &&
+          !(needs_link && meter_.pace().time_for(lane.bytes) > time_to_gather);
       lane.open &= !held_.contains(txn) && (!well || ending);
-      lane.holds |= well && meter_.link_is_full();
+      lane.holds |= needs_link;
     }
   }
 }

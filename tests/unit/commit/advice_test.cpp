@@ -125,8 +125,20 @@ TEST_F(Advising, TheNextVersionGathersEarlyButUploadsOnlyWhenTheLinkHasRoom) {
   EXPECT_TRUE(rig.held.empty());
   drain_for(1500ms, 100 * MiB);
   EXPECT_EQ(rig.held.size(), Rig::nodes);
-  drain_for(600ms, 25 * MiB);
+  drain_for(2s, MiB);
+  EXPECT_EQ(rig.held.size(), Rig::nodes)
+      << "the older one's last packs would share the link with all of these";
+  drain_for(5s, MiB);
   EXPECT_TRUE(rig.held.empty());
+}
+
+TEST_F(Advising, TheNextVersionIsNotHeldForLongerThanNodesWait) {
+  commit(1, 800 * MiB, 800 * MiB);
+  commit(2, 800 * MiB, 800 * MiB);
+  drain_for(780s, MiB);
+  EXPECT_TRUE(rig.held.empty());
+  drain_for(15s, MiB);
+  EXPECT_EQ(rig.held.size(), Rig::nodes);
 }
 
 TEST(DrainMeter, TheLinkIsFullUntilTheRateFalls) {
@@ -141,7 +153,9 @@ TEST(DrainMeter, TheLinkIsFullUntilTheRateFalls) {
   EXPECT_FALSE(meter.link_is_full());
   drain_for(5s, 100 * MiB);
   EXPECT_TRUE(meter.link_is_full());
-  drain_for(600ms, 25 * MiB);
+  drain_for(2s, 0);
+  EXPECT_TRUE(meter.link_is_full());
+  drain_for(6s, 10 * MiB);
   EXPECT_FALSE(meter.link_is_full());
 }
 
