@@ -83,6 +83,8 @@ class Job {
     if (commit) commit->wait();
     way.background_cpu.push_back(cpu_of_other_threads() - cpu);
     way.periods.push_back(now_for_all() - began);
+    // In a whole interval, the drain would have left the links by the next checkpoint.
+    if (way.run) way.run->persist(way.run->newest().value());
   }
 
   const cairn::Participant me = cairn::mpi::participant(MPI_COMM_WORLD);

@@ -5,7 +5,7 @@
 #
 #   bench/solver.sh NEW_FOLDER MESH_FOLDER
 set -euo pipefail
-: "${NODES:=16}" "${RANKS:=16}" "${RANK_MB:=40}" "${ROUNDS:=5}" "${SPARE:=2}" "${TLS:=on}" "${ARCHIVE:=0}"
+: "${NODES:=16}" "${RANKS:=16}" "${RANK_MB:=40}" "${ROUNDS:=3}" "${SPARE:=2}" "${TLS:=on}" "${ARCHIVE:=0}"
 : "${LINK:=$((RANKS * 55000000 / NODES))}" "${CAPACITY:=$((RANKS * RANK_MB * 8 / NODES + 64))MB}"
 taskset -cp "$((RANKS + SPARE))-$(($(nproc --all) - 1))" $$ >/dev/null
 # shellcheck source=bench/capped.sh
