@@ -70,8 +70,13 @@ ShardFetch::Span ShardFetch::missing() const {
 
 bool ShardFetch::stop_avoiding() {
   if (std::ranges::none_of(shards_, &Shard::avoided)) return false;
-  for (Shard& shard : shards_) shard.avoided = false;
-  last_resort_ = true;
+  // A node that was only late or silent for a moment is a better hope than one whose disk may hang.
+  const auto hopeful = [this, map = links_.map()](const Shard& shard) {
+    return shard.avoided && !map->slow(holder_of(shard));
+  };
+  const bool any_hopeful = std::ranges::any_of(shards_, hopeful);
+  for (Shard& shard : shards_) shard.avoided &= any_hopeful && !hopeful(shard);
+  last_resort_ |= !any_hopeful;
   return true;
 }
 

@@ -93,7 +93,7 @@ class ShardFetch {
   Buffer whole_;  ///< If the range lies in several shards, their replies arrive here, side by side.
   commit::MapStamp steered_by_;
   bool redirected_ = false;
-  bool last_resort_ = false;  ///< It needs the shards that it had avoided.
+  bool last_resort_ = false;  ///< It needs the slow nodes too.
   bool hedged_ = false;       ///< Only one straggler is given up, so a busy cluster is not read twice.
 };
 

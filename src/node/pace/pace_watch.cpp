@@ -53,7 +53,8 @@ void PaceWatch::look(commit::NodeFacts& facts) {
     };
     own.on_trial = attempt([&] { judges_.run(judge); }).ok();
   }
-  if (usual_.contains(Way::link_in) || usual_.contains(Way::link_out)) trials_.prepare();
+  const bool links_work = usual_.contains(Way::link_in) || usual_.contains(Way::link_out);
+  if (!std::exchange(prepared_, links_work) && links_work) trials_.prepare();
   facts.slow = slow_for(0ms);
   facts.slow.disk |= facts.disk_stalled;
   facts.slow.archive |= !archive_.fault().cause.empty();
@@ -106,7 +107,9 @@ void PaceWatch::settle(Way way, Trials::Outcome outcome) {
   const Instant now = Clock::now();
   const bool was_slow = own.slow_since.has_value();
   const bool was_named = was_slow && now - *own.slow_since >= named_after;
-  const bool slow = outcome == Trials::Outcome::slow || (was_slow && outcome == Trials::Outcome::unknown);
+  const bool slow = outcome == Trials::Outcome::slow || (was_slow && outcome == Trials::Outcome::unknown) ||
+                    (own.confirmed && outcome == Trials::Outcome::like_its_peers);
+  own.confirmed = was_slow && outcome == Trials::Outcome::slow;
   if (slow != was_slow) {
     own.slow_since = slow ? std::optional(now) : std::nullopt;
     constexpr std::array names{"disk_read", "disk_write",   "link_in",

@@ -27,6 +27,7 @@ class PaceWatch {
   struct Case {
     PaceRecord record;
     bool on_trial = false;
+    bool confirmed = false;  ///< The last trial found it slow again.
     Instant next_trial;
     Millis rest{0};                 ///< After the last trial in vain.
     std::uint64_t bytes_per_s = 0;  ///< When it fell under suspicion.
@@ -47,6 +48,7 @@ class PaceWatch {
   Trials trials_;
   mutable std::mutex mutex_;
   Instant next_look_;
+  bool prepared_ = false;
   commit::Paces usual_;
   std::map<Way, Case> cases_;
   Pool judges_{all_ways.size(), Pool::Start::when_needed};

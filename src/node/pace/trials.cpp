@@ -65,7 +65,7 @@ struct Trials::Goal {
 Trials::Trials(Resources& node, net::Router& router) : node_(node) {
   net::serve_now<Filler>(router, [](const Filler& request) { return filler_of(request.bytes); });
   net::serve_on<TryWay>(for_peers_, router,
-                        [this](const TryWay& trial) { return passes(trial.way, trial.bytes, false); });
+                        [this](const TryWay& trial) { return passes(trial.way, trial.bytes); });
 }
 
 Trials::Channels Trials::partners() {
@@ -118,22 +118,24 @@ void Trials::fill_disks(Goal& goal) {
   goal.over = true;
 }
 
-bool Trials::doubles(Way way, std::uint64_t bytes_per_s, bool gently) {
-  return passes(way, std::max(least_trial_bytes, 2 * in_a_trial(bytes_per_s)), gently);
-}
-
-Trials::Outcome Trials::compare(Way way, std::uint64_t bytes_per_s, bool gently) {
+Trials::Outcome Trials::compare(Way way, std::uint64_t bytes_per_s, bool again) {
   const TryWay trial{way, std::max(2 * least_trial_bytes, slow_factor * in_a_trial(bytes_per_s))};
   std::vector<std::future<Result<bool>>> peers;
   for (const auto& partner : partners()) {
     if (peers.size() < compared_peers) peers.push_back(net::start(*partner, trial, peers_patience));
   }
-  // After losses, a slow link's bytes are confirmed in bursts. So one that was slow must pass twice.
-  if (doubles(way, bytes_per_s, gently) && (!gently || doubles(way, bytes_per_s, gently)))
-    return Outcome::well;
+  const std::uint64_t bytes = std::max(least_trial_bytes, 2 * in_a_trial(bytes_per_s));
+  // A full trial would choke a link that still crawls. And after losses, a slow link's bytes are confirmed in
+  // bursts, so it must pass twice.
+  const bool may_be_well = !again || (passes(way, least_trial_bytes / 4, true) && passes(way, bytes));
+  if (may_be_well && passes(way, bytes)) return Outcome::well;
   // A link that has just turned slow loses small messages too, for seconds. The next trial will have its
   // peers.
-  const bool hurries = !gently && (way == Way::link_in || way == Way::link_out);
+  // So do sound links that carry another node's work.
+  const auto map = node_.links().map();
+  const bool first =
+      std::ranges::none_of(map->nodes, [](const commit::NodeView& node) { return node.slow.any(); });
+  const bool hurries = !again && first && (way == Way::link_in || way == Way::link_out);
   Outcome outcome = Outcome::unknown;
   for (int naps = 0; !peers.empty() && sleep_for(trial_nap, node_.stop()); ++naps) {
     if (hurries && outcome == Outcome::unknown && naps * trial_nap >= trial_time / 2) return Outcome::slow;

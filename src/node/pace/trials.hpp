@@ -17,9 +17,9 @@ class Trials {
   /// Connects to the peers ahead of a trial.
   void prepare() { partners(); }
   /// The way is slow if it cannot do twice that rate, while a peer's does `slow_factor` times that. So a
-  /// crowded host, or a stall of what all share, is nobody's fault. With `gently`, it keeps a slow link's
-  /// queue short.
-  Outcome compare(Way way, std::uint64_t bytes_per_s, bool gently);
+  /// crowded host, or a stall of what all share, is nobody's fault. `again` is for one that has been found
+  /// slow.
+  Outcome compare(Way way, std::uint64_t bytes_per_s, bool again);
   void stop();
 
  private:
@@ -29,8 +29,7 @@ class Trials {
   using Channels = std::vector<std::shared_ptr<net::Channel>>;
 
   Channels partners();
-  bool doubles(Way way, std::uint64_t bytes_per_s, bool gently);
-  bool passes(Way way, std::uint64_t bytes, bool gently);
+  bool passes(Way way, std::uint64_t bytes, bool gently = false);
   void fill_disks(Goal& goal);
   static void fill_link(const std::shared_ptr<Goal>& goal, const std::shared_ptr<net::Channel>& partner,
                         std::size_t bytes);

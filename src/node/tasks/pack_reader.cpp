@@ -59,7 +59,17 @@ void PackReader::gather() {
   }
 }
 
+bool PackReader::needs_parity(const commit::ClusterMap& map, const format::SegmentRef& segment,
+                              std::uint32_t from) const {
+  for (std::uint32_t shard = from; shard < divide_up(segment.length, segment.shard_bytes()); ++shard) {
+    const auto holders = map.holders(segment, shard);
+    if (holders.empty() || !links_.prompt(holders.front())) return true;
+  }
+  return false;
+}
+
 void PackReader::ask_ahead() {
+  if (next_whole_) return;
   const auto map = links_.map();
   std::size_t bytes = 0;
   for (const Asked& asked : asked_) bytes += asked.length;
@@ -67,16 +77,12 @@ void PackReader::ask_ahead() {
     const format::SegmentRef& segment = *unasked_;
     const std::uint32_t shards = divide_up(segment.length, segment.shard_bytes());
     // A missing shard is rebuilt from all the others, which must not be sent twice.
-    for (std::uint32_t shard = unasked_shard_; shard < shards; ++shard) {
-      const auto holders = map->holders(segment, shard);
-      if (holders.empty() || !links_.prompt(holders.front())) return;
-    }
+    if (needs_parity(*map, segment, unasked_shard_)) return;
     const std::uint32_t length =
         std::min(segment.shard_bytes(), segment.length - unasked_shard_ * segment.shard_bytes());
     const protocol::ReadShard request{segment.shard(unasked_shard_), 0, length, Priority::background};
-    asked_.push_back(
-        {unasked_, length,
-         links_.pull(map->holders(segment, unasked_shard_).front(), request, length, shard_wait)});
+    const NodeId holder = map->holders(segment, unasked_shard_).front();
+    asked_.push_back({unasked_, length, holder, links_.pull(holder, request, length, shard_wait)});
     bytes += length;
     if (++unasked_shard_ < shards) continue;
     unasked_shard_ = 0;
@@ -86,6 +92,9 @@ void PackReader::ask_ahead() {
 
 bool PackReader::take_shard() {
   if (asked_.empty() || asked_.front().segment != segment_) return false;
+  while (!ready_within(asked_.front().bytes, 100ms)) {
+    if (links_.map()->slow(asked_.front().holder)) return false;
+  }
   Result<Buffer> shard = asked_.front().bytes.get();
   const bool came = shard.ok() && shard.value().size() == asked_.front().length;
   asked_.pop_front();
@@ -111,8 +120,14 @@ void PackReader::take_rest_of_segment() {
     ++unasked_;
   }
   const format::FrameRef rest{*segment_, passed_, segment_->length - passed_};
-  reserve(rest.length);
-  checked_.push_back(reader_.read(rest, background_read));
+  const Segment next = segment_ + 1;
+  const bool reads_on =
+      next != pack_.end() && asked_.empty() && needs_parity(*links_.map(), *next, 0) && !memory_.contended();
+  reserve(rest.length + (reads_on ? next->length : 0));
+  checked_.push_back(next_whole_ ? reader_.finish(std::move(*next_whole_))
+                                 : reader_.read(rest, background_read));
+  next_whole_.reset();
+  if (reads_on) next_whole_.emplace(reader_.start({*next, 0, next->length}, background_read));
   passed_ = segment_->length;
 }
 

@@ -29,10 +29,14 @@ class PackReader {
   struct Asked {
     Segment segment;
     std::uint32_t length;
+    NodeId holder;
     std::future<Result<Buffer>> bytes;
   };
 
   void gather();
+  /// Whether one of its data shards, from that one on, is best rebuilt from the others.
+  bool needs_parity(const commit::ClusterMap& map, const format::SegmentRef& segment,
+                    std::uint32_t from) const;
   void ask_ahead();
   /// Returns false if the next shard is not to be had.
   bool take_shard();
@@ -50,6 +54,7 @@ class PackReader {
   Segment unasked_ = pack_.begin();
   std::uint32_t unasked_shard_ = 0;
   std::deque<Asked> asked_;
+  std::optional<client::SegmentReader::Pending> next_whole_;  ///< Comes while the one before is uploaded.
 
   Segment segment_ = pack_.begin();
   format::FrameChecker checker_{segment_->id};
