@@ -63,7 +63,9 @@ bool Retrier::pause(const Unavailable& error) {
   // Random, so that the nodes do not all come back at once.
   const Millis wait(random_u64() % longest_pause_.count() + 1);
   longest_pause_ = std::min<Millis>(2 * longest_pause_, 1s);
+  uploading_.reset();
   sleep_for(std::min(wait, until(deadline_)), patience_.stop);
+  if (tally_ != nullptr) uploading_.emplace(Way::archive_write);
   try_bytes_ = 0;
   try_deadline_ = deadline_;
   return Clock::now() < deadline_;

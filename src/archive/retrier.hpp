@@ -51,7 +51,7 @@ class Retrier {
 
   Patience patience_;
   std::atomic<std::uint64_t>* tally_;
-  std::optional<Gauge::Busy> uploading_;  ///< But not while it waits for its content.
+  std::optional<Gauge::Busy> uploading_;  ///< But not while it pauses, or waits for its content.
   Instant deadline_;
   Instant try_deadline_;
   std::uint64_t try_bytes_ = 0;

@@ -69,15 +69,15 @@ std::optional<PaceWatch::Ground> PaceWatch::ground_for_trial(Way way, Case& own)
     return pace && usual_.contains(way) && far_behind(*pace, usual_.at(way));
   };
   if (is_archive(way)) {
-    const Way link = way == Way::archive_read ? Way::link_in : Way::link_out;
-    if (behind_for(archive_suspect_after) && !is_crowded(link, archive_silent_after)) return Ground::behind;
     const auto silent_for = [&](Millis time) {
       return own.record.under_load(time) && own.record.bytes_per_s(time) == 0;
     };
     if (silent_for(archive_doubted_after)) archive_.doubt();
     // A slow archive's progress hides in the sockets' buffers.
-    const bool would_show = usual_.contains(way) && usual_.at(way).bytes_per_s > 4 * archive::unseen_bytes;
-    return would_show && silent_for(archive_silent_after) ? std::optional(Ground::silent) : std::nullopt;
+    if (!usual_.contains(way) || usual_.at(way).bytes_per_s < 4 * archive::unseen_bytes) return std::nullopt;
+    const Way link = way == Way::archive_read ? Way::link_in : Way::link_out;
+    if (behind_for(archive_suspect_after) && !is_crowded(link, archive_silent_after)) return Ground::behind;
+    return silent_for(archive_silent_after) ? std::optional(Ground::silent) : std::nullopt;
   }
   if (!behind_for(way == Way::link_in ? inflow_suspect_after : suspect_after)) return std::nullopt;
   // A link that is full one way loses the other way's acknowledgements.
