@@ -23,7 +23,8 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=True)) as 
 
     def drain() -> None:
         version = next(versions)
-        for writer in [cluster.spawn("put", "r", version, part, "--rank", rank, "--ranks", RANKS, "--job", "j")
+        for writer in [cluster.spawn("put", "r", version, part, "--rank", rank, "--ranks", RANKS,
+                                     "--job", "j")
                        for rank, part in enumerate(blocks)]:
             writer.finish()
         cluster.run("persist", "r", version)
