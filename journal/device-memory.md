@@ -17,3 +17,7 @@ the codec 4, so large copies add little. But each call costs some 10 µs (assume
 - **Python calls the driver through ctypes.** The arrays' own methods differ between libraries, and DLPack cannot write. It waits for the whole context, as PyTorch's interface names no stream.
 
 Where the orders differ, each stage is spread over the whole array, so the copies grow with the square of its size. The AMReX adapter passes over a box twice, as its ghost cells are saved apart.
+
+## Not done
+
+No GPU was to be had. `tests/gpu/gpu_test.cu` compiles with nvcc 13.0 and links against a CUDA build of AMReX 25.11. Python's calls of the driver have met only a stand-in, and Fortran no OpenACC compiler.

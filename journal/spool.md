@@ -75,9 +75,34 @@ blocks for 6.87 s where raw copies and the modelled codec take 4.9, since a put 
 - From reading alone: a disk that reads more slowly than the links does delay a commit, since what is on it must come back. And a fork between the opening of the file and its
   registration leaves it open in a child that never calls `exec`.
 
-## Not done
+## A job's first version
 
-What the background does to a real solver's collectives has not been measured. `cairn exec` still waits for each commit.
+Two later runs on a busy machine lost 1.39 and 1.19 s in memory, and then 0.65 twice. With a disk they lost 0.97 and 0.85, and then 0.88 and 0.73. A profile put the first version's excess in the kernel's clearing of
+huge pages. With no Cairn, touching 340 MiB took 0.70 to 0.85 s there, and 0.01 to 0.02 if the guest had just freed as much. So it is the virtual machine's host that is slow. Touching the memory at `connect` would only move that
+time out of the measurement.
+
+**A wrong guess:** that the codec waits for memory. It takes 0.23 s a GB from memory and 0.17 from the cache. Copying tile by tile with a prefetch 8 KiB ahead gave 0.20 to 0.21, and 24 KiB ahead 0.23 to 0.25.
+That is 0.002 of a blocking commit, and was not kept. Two thirds of what is lost is now the background, where `sendmsg`, `epoll_wait` and AES lead.
+
+## A real solver
+
+`bench/solver.sh` binds each rank of the p4est solver to a core. Its own state is tiny, so each also saves 40 MB of mesh data.
+
+With 16 ranks, on a host that withheld much CPU time, three runs took 45, 33 and 22% longer with blocking commits, 48, 27 and 17% with memory, and 38, 44 and 14% with a disk. Periods with no checkpoint varied
+from 2.0 to 4.3 s. But the solver made far fewer cycles while the background sent. The likely cause is that the ranks wait for each other every few milliseconds, and each is interrupted at other moments.
+A twentieth of each core then stops 16 ranks for up to half of the time (computed).
+
+With 6 ranks, medians of three periods that vary by about 0.1 s, which is 1.5% of the interval:
+
+| | Blocking | Memory | Disk | `MPI_Allreduce`, p90 in µs: alone, memory, disk |
+|---|---|---|---|---|
+| Threads on the rank's core | 11.1% | 1.3% | 2.3% | 18, 62, 131 |
+| All on one spare core (`CAIRN_CPUS`) | 12.5% | 1.0% | 2.1% | 14, 16, 15 |
+
+Two cures for hosts with no spare CPU were not built. An idle priority would starve the background, as MPI spins. Letting all ranks send in the same slices of the clock would leave a node's link idle while it waits
+for the writer whose turn it is.
+
+**The benchmark's own mistake:** short periods met the last one's drain on the capped links. `begin` then took up to 0.39 s, and the background seemed to add 5 to 9%. That may also be in the figures for 16 ranks.
 
 ## The blocking stall, against 0.4.0
 
