@@ -13,14 +13,23 @@ void fill(Nodes& seats, std::size_t size, const std::vector<NodeId>& from) {
   }
 }
 
-/// Takes each seat from a domain that has the fewest so far, and otherwise in the order given.
-Nodes spread(std::vector<NodeId> candidates, const Domains& domains) {
+/// Takes each seat from a domain that has the fewest so far, then from such a fifth of the nodes, and otherwise
+/// in the order given. Where racks are not named, nodes with near numbers are likely to share one.
+Nodes spread(std::vector<NodeId> candidates, const Membership& members) {
+  const Domains domains = domains_of(members);
+  const std::vector<NodeId> active = active_nodes(members);
+  const auto fifth_of = [&](NodeId node) -> std::size_t {
+    if (domains.kind == DomainKind::rack || active.size() < 2 * most_seats) return 0;
+    return (std::ranges::lower_bound(active, node) - active.begin()) * most_seats / active.size();
+  };
   Nodes seats;
+  std::map<std::size_t, std::size_t> in_fifth;
   std::map<std::uint32_t, std::size_t> taken;
   while (seats.size() < most_seats && !candidates.empty()) {
     const auto best =
-        std::ranges::min_element(candidates, {}, [&](NodeId node) { return taken[domains.of(node)]; });
+        std::ranges::min_element(candidates, {}, [&](NodeId node) { return std::pair(taken[domains.of(node)], in_fifth[fifth_of(node)]); });
     ++taken[domains.of(*best)];
+    ++in_fifth[fifth_of(*best)];
     seats.insert(*best);
     candidates.erase(best);
   }
@@ -47,7 +56,7 @@ Nodes choose_seats(const Nodes& current, const Membership& members, const Availa
     if (!current.contains(node) && node < members.size() && members[node].active())
       candidates.push_back(node);
   }
-  Nodes seats = spread(std::move(candidates), domains_of(members));
+  Nodes seats = spread(std::move(candidates), members);
   if (one_down) fill(seats, most_seats, down);
   // A leaving member stays while fewer than four others run.
   fill(seats, one_down ? most_seats : fewest_seats, leaving);

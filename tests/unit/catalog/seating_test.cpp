@@ -55,6 +55,17 @@ TEST_F(Seating, SeatsSpreadOverRacks) {
   EXPECT_EQ(choose({1, 3, 5, 7, 9}), (Nodes{1, 3, 5, 7, 9}));
 }
 
+TEST_F(Seating, SeatsSpreadOverTheNumbersIfNoRackIsNamed) {
+  members.resize(64);
+  const Nodes apart{0, 13, 26, 39, 52};
+  EXPECT_EQ(choose(first), apart);
+  EXPECT_EQ(choose(apart), apart);
+  EXPECT_EQ(choose(apart, {{13, 59s}}), apart);
+  EXPECT_EQ(choose(apart, {{13, 61s}}), (Nodes{0, 14, 26, 39, 52}));
+  for (NodeId node = 0; node < 64; ++node) members[node].host = std::to_string(node);
+  EXPECT_EQ(choose(first), apart);
+}
+
 TEST_F(Seating, ThreeFoundersTakeASilentFourth) {
   EXPECT_EQ(founding_seats(members, {2, 5, 6}), (Nodes{0, 2, 5, 6}));
   EXPECT_EQ(founding_seats(members, {1, 2, 3, 4, 5, 6}), (Nodes{1, 2, 3, 4, 5}));
