@@ -14,7 +14,6 @@
 #include "commit/room/archive_loss.hpp"
 #include "commit/versions/loss.hpp"
 #include "commit/versions/next_id.hpp"
-#include "commit/versions/open_losses.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -188,7 +187,7 @@ struct Answerer : Lookups {
           "be restarted afresh until `cairn recover --accept-gap`");
     }
     plans.repair.describe(answer.health);
-    describe_open_losses(state, versions, answer.health);
+    plans.repair.open().describe(versions, answer.health);
     plans.sweep.describe(answer.health);
     plans.strays.describe(answer.health);
     answer.health.activity =

@@ -181,6 +181,19 @@ bool MembershipChanges::long_dead(NodeId node) const {
   return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
 }
 
+std::set<NodeId> MembershipChanges::missed_nodes() const {
+  std::set<NodeId> missed;
+  for (const NodeId node : state_.roster.map().down_nodes()) {
+    if (state_.now - state_.roster.last_up(node) <= timing::node_silence) continue;
+    for (const auto& [txn, version] : versions_.all()) {
+      // It may have died before it reported its shards, or hold those of a base.
+      if (version.most_bytes.contains(node) || (version.indexed() && !version.trouble.ok()))
+        missed.insert(node);
+    }
+  }
+  return missed;
+}
+
 std::string MembershipChanges::obstacle(NodeId leaving) const {
   if (leaving == state_.settings.self) return "another node to become the coordinator";
   const NodeFacts& own = state_.roster.facts(state_.settings.self);
@@ -235,10 +248,11 @@ void MembershipChanges::regroup_nodes() {
   const auto long_dead = std::bind_front(&MembershipChanges::long_dead, this);
   const bool moved = awaited_.empty() && repair_.idle();
   const Spaces spaces = survey_spaces();
+  const std::set<NodeId> missed = missed_nodes();
   const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved,
-                        roster.writable_nodes(), spaces);
+                        roster.writable_nodes(), spaces, missed);
   if (seen == at_rest_) return;
-  const std::vector<Group> groups = regroup(roster.map(), long_dead, moved, spaces);
+  const std::vector<Group> groups = regroup(roster.map(), long_dead, moved, spaces, missed);
   if (groups == state_.ledger.groups()) {
     at_rest_ = seen;
     return;
@@ -261,7 +275,7 @@ void MembershipChanges::tell_bequests() {
   std::vector<std::uint64_t> bequests(roster.size());
   for (const auto& [from, to] : handed) {
     for (const auto& [txn, bytes] : roster.facts(from).open_bytes) {
-      if (awaited_.contains(txn)) bequests[to] += bytes / slots[from];
+      if (awaited_.contains(txn) && !repair_.open().in_place(txn)) bequests[to] += bytes / slots[from];
     }
   }
   if (std::exchange(told_at_upheaval_, roster.upheavals()) != roster.upheavals()) told_none_.clear();

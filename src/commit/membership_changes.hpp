@@ -35,6 +35,8 @@ class MembershipChanges {
   /// From now on, waits for the versions that are open, whose writers may have an older map.
   void await_open_versions();
   bool long_dead(NodeId node) const;
+  /// The dead nodes that may keep an open version from committing.
+  std::set<NodeId> missed_nodes() const;
   bool may_need(TxnId open, NodeId leaving) const;
   /// What its retirement waits for, or nothing.
   std::string obstacle(NodeId leaving) const;
@@ -50,8 +52,8 @@ class MembershipChanges {
   std::uint64_t told_at_upheaval_ = 0;
   Millis next_round_{0};
   /// What the last regrouping that changed nothing saw: upheavals, long-dead nodes, whether all had
-  /// moved, the writable nodes, and their room.
-  std::tuple<std::uint64_t, std::size_t, bool, std::vector<NodeId>, Spaces> at_rest_;
+  /// moved, the writable nodes, their room, and the missed nodes.
+  std::tuple<std::uint64_t, std::size_t, bool, std::vector<NodeId>, Spaces, std::set<NodeId>> at_rest_;
 };
 
 }  // namespace cairn::commit

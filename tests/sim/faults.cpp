@@ -11,7 +11,7 @@ Faults::Faults(World& world) : world_(world), kinds_{&Faults::crash} {
        {&Faults::crash, &Faults::wipe, &Faults::roll_back, &Faults::rot, &Faults::pause_node,
         &Faults::isolate_node, &Faults::partition, &Faults::reset_connection, &Faults::bad_weather,
         &Faults::slow_member, &Faults::fail_store, &Faults::archive_outage, &Faults::harm_writer,
-        &Faults::rival_job, &Faults::slow_node}) {
+        &Faults::rival_job, &Faults::slow_node, &Faults::crash_two}) {
     if (world.random.percent(50)) kinds_.insert(kinds_.end(), 2, kind);
   }
   for (const auto kind : {&Faults::power_cut, &Faults::wipe_many, &Faults::fail_disk, &Faults::archive_taken,
@@ -74,6 +74,16 @@ void Faults::restore(Node& node, const Snapshot& snapshot) {
 }
 
 void Faults::crash() { bounce(victim()); }
+
+// For long enough that open versions must do without them.
+void Faults::crash_two() {
+  for (Node* node : {&victim(), &world_.any_node()}) {
+    node->crash(world_.random.percent(60));
+    world_.schedule.after(world_.outside, world_.random.between(2000ms, 6000ms), [this, node] {
+      if (!world_.calm && !node->process.alive) node->start();
+    });
+  }
+}
 
 void Faults::power_cut() {
   world_.trace("FAULT: power cut");

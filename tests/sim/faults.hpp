@@ -32,6 +32,7 @@ class Faults {
   void mend_network();
 
   void crash();
+  void crash_two();
   void power_cut();
   void wipe();
   void wipe_many();

@@ -24,6 +24,14 @@ std::optional<commit::Holding> Flight::advance(const commit::ClusterMap& map) {
   return std::nullopt;
 }
 
+bool Flight::stranded(const commit::ClusterMap& map) const {
+  const Segment& segment = world_.tiers.segment(segment_);
+  return !full_ && std::ranges::count_if(segment.slots(), [&](std::uint8_t slot) {
+                     const auto nodes = segment.holders(map.groups, slot);
+                     return !holders_.contains(slot) && (nodes.empty() || !map.up(nodes.front()));
+                   }) >= 2;
+}
+
 void Flight::put(std::uint8_t slot, NodeId id) {
   Node& node = world_.node(id);
   // The shard is synced when this runs, so a crash before then drops it.

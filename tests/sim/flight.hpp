@@ -12,6 +12,8 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   /// Sends what is missing. Returns the holding once at most one shard is, and that has had its grace.
   std::optional<commit::Holding> advance(const commit::ClusterMap& map);
+  /// Whether two of the shards that it lacks are for nodes that are down.
+  bool stranded(const commit::ClusterMap& map) const;
   /// For how long no shard has been synced.
   Millis stalled() const { return world_.now() - last_synced_; }
   std::size_t synced() const { return holders_.size(); }

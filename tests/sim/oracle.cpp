@@ -37,18 +37,21 @@ void Oracle::decided(Term term, const std::vector<catalog::Change>& changes, con
       const Segment& segment = world_.tiers.segment(number);
       // A deposed coordinator may decide after its successor has swept the base. No catalog takes that.
       if (segment.archived || (deposed && gone_for_good(segment.ref.id.pack.txn))) continue;
-      std::set<std::uint8_t> slots;
-      std::set<NodeId> nodes;
+      std::map<std::uint8_t, std::set<NodeId>> slots;
       for (const auto& [slot, node, life] : segment.copies) {
         const auto last = heard.find({node, life});
         if (last == heard.end() || since - last->second > commit::timing::node_silence) continue;
-        slots.insert(slot);
-        nodes.insert(node);
+        slots[slot].insert(node);
       }
-      const std::size_t live = std::min(slots.size(), nodes.size());
-      demand(live > segment.ref.placement.data_shards(),
-             "P1: {} commits with {} live shards of a segment with k = {}", name_of(record), live,
-             segment.ref.placement.data_shards());
+      std::map<NodeId, std::size_t> only_there;
+      std::size_t at_risk = 1;
+      for (const auto& [slot, nodes] : slots) {
+        if (nodes.size() == 1) at_risk = std::max(at_risk, ++only_there[*nodes.begin()]);
+      }
+      if (at_risk > 1) ++world_.counts["segments committed on second slots"];
+      demand(slots.size() >= segment.ref.placement.data_shards() + at_risk,
+             "P1: {} commits with {} live shards, {} on one node, of a segment with k = {}", name_of(record),
+             slots.size(), at_risk, segment.ref.placement.data_shards());
     }
   }
 }
@@ -270,10 +273,14 @@ void Oracle::check_racks(const Record& record) {
   ++world_.counts["versions checked for racks"];
   for (const SegmentNumber number : world_.tiers.index(record.root).segments) {
     const Segment& segment = world_.tiers.segment(number);
-    std::map<std::string, std::uint8_t> slots;
+    std::map<std::string, std::vector<NodeId>> racks;
     for (const std::uint8_t slot : segment.slots()) {
       const auto holders = segment.holders(books_[current_].groups, slot);
-      demand(holders.empty() || slots.emplace(world_.plan.record_of(holders.front()).rack, slot).second,
+      if (holders.empty()) continue;
+      std::vector<NodeId>& rack = racks[world_.plan.record_of(holders.front()).rack];
+      rack.push_back(holders.front());
+      // A node may stand in for a dead one, and `decided` then demands that both parity shards exist.
+      demand(rack.size() == 1 || (rack.size() == 2 && rack[0] == rack[1]),
              "two shards of a segment of {} share a rack", name_of(record));
     }
   }

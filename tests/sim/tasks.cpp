@@ -109,18 +109,42 @@ class Work : public std::enable_shared_from_this<Work> {
     return flight_->stalled() > 2s ? Step(failed(Errc::unavailable, "too few nodes took the index")) : Step();
   }
 
+  /// The readable segments of an open version, of which this node has the first shard that is left.
+  std::vector<SegmentNumber> led_segments(TxnId txn) {
+    std::vector<SegmentNumber> led;
+    const auto& txns = world_.tiers.disks[node_.id].txns;
+    if (!txns.contains(txn)) return led;
+    for (const Shard& own : txns.at(txn).shards) {
+      const Segment& segment = world_.tiers.segment(own.first);
+      const auto held_before = [&](std::uint8_t slot) {
+        return slot < own.second && std::ranges::any_of(
+                                        segment.holders(map().groups, slot),
+                                        [&](NodeId node) {
+                                          return map().up(node) &&
+                                                 world_.tiers.holds(node, {own.first, slot});
+                                        });
+      };
+      if (std::ranges::none_of(segment.slots(), held_before) && read(own.first) == Errc::ok)
+        led.push_back(own.first);
+    }
+    return led;
+  }
+
   // The first step surveys and the second reports, so the report can be out of date.
   Step step(const commit::RepairTask& task) {
     if (result_) return result_;
     Tiers& tiers = world_.tiers;
-    const Index& index = tiers.index(task.portion.root);
-    if (const Errc code = read(index.segments.back()); code != Errc::ok) return failed(code, "no index");
+    const bool open = task.open != TxnId::none;
+    const std::vector<SegmentNumber> segments =
+        open ? led_segments(task.open) : tiers.index(task.portion.root).segments;
+    if (const Errc code = open ? Errc::ok : read(segments.back()); code != Errc::ok)
+      return failed(code, "no index");
     for (NodeId other = 0; other < world_.plan.nodes; ++other) {
       if (map().up(other) && !answers(other)) return failed(Errc::unavailable, "a node gives no inventory");
     }
     if (map().groups.empty()) return failed(Errc::unavailable, "no map");
     result_.emplace();
-    for (commit::SegmentShare share(task.portion); const SegmentNumber number : index.segments) {
+    for (commit::SegmentShare share(task.portion); const SegmentNumber number : segments) {
       const Segment& segment = tiers.segment(number);
       if (!in_stretch(task.portion, number) || !share.takes(segment.ref)) continue;
       commit::Holding& holding = result_->holdings.emplace_back(segment.ref.placement);
@@ -132,7 +156,7 @@ class Work : public std::enable_shared_from_this<Work> {
           if (const Errc code = read(number); code != Errc::ok)
             return failed(code, "a segment cannot be read");
           if (tiers.put(holder, {number, slot}) != Errc::ok) continue;
-          ++world_.counts["shards repaired"];
+          ++world_.counts[open ? "shards of open versions repaired" : "shards repaired"];
         }
         holding.holders.push_back({slot, holder, world_.node(holder).boot()});
       }

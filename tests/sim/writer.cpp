@@ -28,6 +28,15 @@ void Writer::advance() {
 
 void Writer::write() {
   Tiers& tiers = world_.tiers;
+  if (flight_ && flight_->stranded(rank_.map())) {
+    // Another number stands for the other names of its shards. Like the library, it asks for no room first.
+    if (const auto anew = tiers.place(rank_.map(), writing().txn, tiers.segment(*sealed_).ref.length)) {
+      ++world_.counts["segments placed anew"];
+      sealed_ = anew;
+      receipt_.totals.footprint += tiers.footprint(*anew);
+      flight_ = std::make_shared<Flight>(world_, rank_.process, *anew, [this] { advance(); });
+    }
+  }
   if (flight_) {
     const auto holding = flight_->advance(rank_.map());
     const bool held = !holding && flight_->stalled() > 250ms;

@@ -16,6 +16,7 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
     hosts, match, ranks, count = {
         "cut": ([sick], f"ip saddr {address_of(other)}", 24, 2500),
         "mtu": ([sick], f"tcp dport {port} meta length > 1400", 24, 200),
+        "mtu-shards": ([sick], f"tcp dport {port} meta length > 1400", 24, 200),
         # The first range's builder gets its keys, and tells of pages that it then cannot store.
         "pages": (bystanders[:2], f"ip saddr {address_of(builder)} tcp dport {port} meta length > 1400",
                   8, 2500),
@@ -25,14 +26,17 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
                   "table ip lossy {\nchain input { type filter hook input priority 0; "
                   f"iifname eth0 {match} drop; }}\n}}\n")
     source = cluster.dir / "block"
-    source.write_bytes(b"state")
+    # Keys that wait behind a shard would wait for 30 s, until the node gives that up.
+    data, deadline = (content("r", 1, 5000), "20s") if sys.argv[2] == "mtu-shards" else (b"state", "90s")
+    source.write_bytes(data)
     keys = [[content("r", rank, 16, str(key)).hex() for key in range(count)] for rank in range(ranks)]
     writers = [cluster.spawn("put", "r", 1, *(f"{key}={source}" for key in keys[rank]), "--rank", rank,
-                             "--ranks", ranks, "--job", "job", "--deadline", "90s") for rank in range(ranks)]
+                             "--ranks", ranks, "--job", "job", "--deadline", deadline)
+               for rank in range(ranks)]
     for writer in writers:
         writer.finish()
-    assert cluster.run("get", "r", 1, keys[-1][-1]).out == b"state" and not cluster.crashes()
-    cluster.run("verify", "r", 1)
+    assert cluster.run("get", "r", 1, keys[-1][-1]).out == data and not cluster.crashes()
+    cluster.run("verify", "r", 1, code=int(sys.argv[2] == "mtu-shards"))  # That node lacks its shards.
     logs = "".join(log.read_text() for log in cluster.dir.glob("logs/node-*.log"))
     assert sys.argv[2] != "pages" or "could not store it" in logs
 print("it is saved")

@@ -342,17 +342,14 @@ def test_a_wiped_node_is_not_whole_until_the_open_version_is(cluster: Cluster, c
         node = cluster.coordinator() if coordinator else (cluster.coordinator() + 2) % len(numbers(cluster))
         cluster.wipe(node)
         cluster.up()
-        cause = f"node {node} lacks shards of an open version"
-        cluster.wait_status("the loss", lambda status: any(cause in line for line in status["problems"]))
-        more = succeed(job.step("put", version=1, sizes={"more": 2 * LARGE}))  # It does not hide the loss.
-        parts.update({key: digests for part in more for key, digests in part.items()})
-        assert cause in admin(cluster, "wait", "--timeout", "1s", code=UNAVAILABLE)
+        admin(cluster, "wait")
+        assert shard_files(cluster, node)
         succeed(commit(job, 1))
         admin(cluster, "wait")
         assert succeed(job.step("open", version=1) + job.step("read"))[-1] == parts
 
 
-def test_a_small_open_version_is_missed_on_a_wiped_coordinator(cluster: Cluster) -> None:
+def test_a_small_open_version_is_repaired_on_a_wiped_coordinator(cluster: Cluster) -> None:
     """Each has shards on only three nodes, and no other node saw what the coordinator's own had."""
     with drain_held(cluster), job_of(cluster, "r", 1) as job:
         node, version = cluster.coordinator(), 1
@@ -366,12 +363,11 @@ def test_a_small_open_version_is_missed_on_a_wiped_coordinator(cluster: Cluster)
         time.sleep(1)  # For the node's report, and then its copy.
         cluster.wipe(node)
         cluster.up()
-        cause = f"node {node} lacks shards of an open version"
-        cluster.wait_status("the loss", lambda status: any(cause in line for line in status["problems"]))
+        wait_for("their repair", lambda: shard_files(cluster, node))
 
 
 @pytest.mark.parametrize("seen", [True, False])
-def test_an_open_version_is_still_awaited_after_all_nodes_restart(cluster: Cluster, seen: bool) -> None:
+def test_an_open_version_is_repaired_after_all_nodes_restart(cluster: Cluster, seen: bool) -> None:
     """The disk is lost either while the others run, or while all are down, so that none sees it."""
     with drain_held(cluster), job_of(cluster, "r", 2) as job:
         parts = begin_and_put(job, 1, LARGE)
@@ -383,10 +379,8 @@ def test_an_open_version_is_still_awaited_after_all_nodes_restart(cluster: Clust
         if not seen:
             cluster.wipe(3)
         cluster.up()
-        cluster.wait_status("all else to be whole",
-                            lambda status: status["healthy"] or status["problems"][0].endswith(" repair"))
-        why = admin(cluster, "wait", "--timeout", "1s", code=UNAVAILABLE)
-        assert "lacks shards of an open version" in why
+        admin(cluster, "wait")
+        assert shard_files(cluster, 3)
         succeed(commit(job, 1))
         admin(cluster, "wait")
         assert cluster.json("verify", "r", 1)["bad_shards"] == 0

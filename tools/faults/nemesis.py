@@ -20,20 +20,8 @@ CHANGES = ("add", "retire", "replace", "replace-dead", "restart-all")
 USUAL = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys([*CUTS, *CHANGES], 1)}
 DURING_CHANGE = ("kill-during-change", "pause-during-change")
 IN_RACKS = ("kill-rack", "isolate-rack", "wipe-rack", "lose-disk")
-WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge-log", "rot"], 3),
+WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge-log", "rot", "kill-two"], 3),
            **dict.fromkeys(SICKNESSES, 3)}
-
-
-def repaired(status: dict[str, Any]) -> bool:
-    """Healthy, but for open versions that lack shards. One of them must be waiting for room."""
-    if status["healthy"]:
-        return True
-    still_open = [problem for problem in status["problems"] if "lacks shards of an open version" in problem]
-    # A node misses a lost disk until those too are repaired.
-    first = next((problem for problem in status["problems"] if "misses the disk" not in problem), "")
-    # The count of those that await repair is the last of the causes, so it is first only if it is alone.
-    alone = re.fullmatch(rf"{len(still_open)} versions? awaits? repair", first)
-    return bool(alone) and any("to get room" in problem for problem in still_open)
 
 
 class Nemesis:
@@ -48,14 +36,6 @@ class Nemesis:
     def reject_uploads(self, rejecting: bool) -> None:
         self.rejecting = rejecting
         self.cluster.set_archive(f"damage_upload={int(rejecting)}")
-
-    def wait_healthy(self) -> None:
-        """All committed versions must be repaired without the archive. An open one is repaired only when it
-        finishes, for which a full buffer must drain."""
-        if not self.cluster.wait_status("a healthy cluster", repaired)["healthy"]:
-            self.cluster.set_archive("damage_upload=0")
-            self.cluster.wait_healthy()
-            self.reject_uploads(self.rejecting)
 
     def strike(self) -> None:
         """The draws depend only on the seed; which node is the coordinator does not."""
@@ -72,7 +52,7 @@ class Nemesis:
             self.snapshots[node] = self.cluster.snapshot(node)
             time.sleep(2)
         if kind in (*DESTRUCTIVE, *CHANGES, *DURING_CHANGE):
-            self.wait_healthy()
+            self.cluster.wait_healthy()
         record = self.recorder.sent("fault", {"kind": kind, "node": node, "aimed_at_coordinator": aimed})
         outage = self.recorder.sent("outage", {"step": kind}) if kind in OUTAGES else None
         if kind in CHANGES:
@@ -85,6 +65,12 @@ class Nemesis:
             OUTAGES[kind](Outage(self.cluster, self.recorder, self.random, self.snapshots), node)
         elif kind == "purge-log":
             self.purge_log(seconds)
+        elif kind == "kill-two":
+            pair = (node, self.cluster.members[self.cluster.members.index(node) - 3])
+            self.cluster.kill(*pair)
+            time.sleep(seconds)
+            for member in pair:
+                self.cluster.start_node(member)
         elif kind == "rot":
             self.rot(node, seconds)
         else:
@@ -92,30 +78,16 @@ class Nemesis:
         self.recorder.got(*record, {})
 
         if kind in DESTRUCTIVE or settle:
-            self.wait_healthy()
+            self.cluster.wait_healthy()
         self.cluster.wait_serving()
         if outage:
             self.recorder.got(*outage, {})
 
-    def stop_in_turn(self, node: int) -> None:
-        """Only `cairn wait` says when. It needs the archive in the same case as wait_healthy."""
-        def stop() -> None:
-            self.cluster.administer("wait")
-            self.cluster.stop(node)
-
-        with ThreadPoolExecutor() as pool:
-            stopping = pool.submit(stop)
-            self.cluster.wait_status(
-                "repair", lambda status: stopping.done() or (repaired(status) and not status["healthy"]))
-            if not stopping.done():
-                self.cluster.set_archive("damage_upload=0")
-            stopping.result()
-        self.reject_uploads(self.rejecting)
-
     def change(self, kind: str, node: int) -> None:
         if kind == "restart-all":
             for member in self.cluster.members:
-                self.stop_in_turn(member)
+                self.cluster.administer("wait")
+                self.cluster.stop(member)
                 self.cluster.start_node(member)
         elif kind == "add" or (kind == "retire" and len(self.cluster.members) == 4):
             self.cluster.add()
@@ -130,7 +102,7 @@ class Nemesis:
             # Only a version that is half written on a live node, in a full buffer, may need the archive.
             # That wait is named first and would hide the other, so repair must have ended too.
             status = self.cluster.wait_status("the successor to take over", lambda status: all(
-                kind == "replace" and "to get room" in change and repaired(status)
+                kind == "replace" and "to get room" in change and status["healthy"]
                 for change in status["changes"]))
             if status["changes"]:
                 self.reject_uploads(False)
@@ -187,7 +159,7 @@ class Nemesis:
             self.cluster.wait_status("the loss of a disk", lambda status: any(
                 each["lost_disks"] for each in status["nodes"] if each["node"] == node))
             # What does not fit on its other disk has nowhere to go until the node has its room back.
-            self.cluster.wait_status("repair", lambda status: repaired(status) or any(
+            self.cluster.wait_status("repair", lambda status: status["healthy"] or any(
                 f"node {node} lacks room" in problem for problem in status["problems"]))
             self.cluster.stop(node)
             self.cluster.start_node(node)

@@ -23,16 +23,25 @@ double mean_fill(const commit::ClusterMap& map, const commit::Group& group) {
 
 }  // namespace
 
-std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap& map) {
+std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap& map, const Wanted& wanted) {
   for (std::size_t tried = 0; tried < map.groups.size(); ++tried, ++spread_) {
-    const commit::Group& group = map.groups[spread_ % map.groups.size()];
-    for (const bool heed_suspicion : {true, false}) {
-      commit::StripeChoice choice(map, group,
-                                  [&](NodeId node) { return !heed_suspicion || links_.usable(node); });
-      if (choice.width() > 0) return choice;
-    }
+    commit::StripeChoice choice(map, map.groups[spread_ % map.groups.size()], wanted);
+    if (choice.width() > 0) return choice;
   }
   return std::nullopt;
+}
+
+std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap& map) {
+  if (auto choice = open_slots(map, [&](NodeId node) { return links_.prompt(node); })) return choice;
+  if (auto choice = open_slots(map, [&](NodeId node) { return links_.usable(node); })) return choice;
+  return open_slots(map, [](NodeId) { return true; });
+}
+
+format::Placement Placer::draw(const commit::ClusterMap& map, const commit::StripeChoice& choice,
+                               std::uint32_t length, std::uint64_t random) const {
+  const std::uint32_t width =
+      std::clamp(length / smallest_shard_bytes + limits::parity_shards, fewest_slots, choice.width());
+  return {static_cast<std::uint16_t>(spread_ % map.groups.size()), choice.draw(width, random)};
 }
 
 void Placer::consider_another_group(const commit::ClusterMap& map, std::uint64_t random) {
@@ -55,11 +64,19 @@ std::optional<format::Placement> Placer::place(const format::SegmentId& id, std:
   if (!first) consider_another_group(*map, random);
   const auto choice = open_slots(*map);
   if (!choice) return std::nullopt;
+  return draw(*map, *choice, length, random);
+}
 
-  const std::uint32_t width =
-      std::clamp(length / smallest_shard_bytes + limits::parity_shards, fewest_slots, choice->width());
-  return format::Placement{static_cast<std::uint16_t>(spread_ % map->groups.size()),
-                           choice->draw(width, random)};
+std::optional<format::Placement> Placer::place_anew(Links& links, const format::SegmentRef& segment,
+                                                    const std::set<NodeId>& shunned) {
+  const auto map = links.map();
+  Placer placer(links, segment.placement.group_number());
+  const auto choice =
+      placer.open_slots(*map, [&](NodeId node) { return !shunned.contains(node) && !map->slow(node); });
+  if (!choice) return std::nullopt;
+  format::Placement placement = placer.draw(*map, *choice, segment.length, mix(format::hash_of(segment.id)));
+  placement.group |= format::Placement::anew_bit;
+  return placement;
 }
 
 bool Placer::in_use(const format::SegmentRef& segment) const {

@@ -16,11 +16,21 @@ class Placer {
   std::uint32_t data_shards();
   /// Empty if too few nodes are up.
   std::optional<format::Placement> place(const format::SegmentId& id, std::uint32_t length);
+  /// Another placement for a segment that has been sent, on no slow node and none of those. Empty if too few
+  /// are left.
+  static std::optional<format::Placement> place_anew(Links& links, const format::SegmentRef& segment,
+                                                     const std::set<NodeId>& shunned);
   /// Whether all its nodes still take new segments.
   bool in_use(const format::SegmentRef& segment) const;
 
  private:
+  using Wanted = std::function<bool(NodeId)>;
+
+  /// In the next group that has enough of such nodes.
+  std::optional<commit::StripeChoice> open_slots(const commit::ClusterMap& map, const Wanted& wanted);
   std::optional<commit::StripeChoice> open_slots(const commit::ClusterMap& map);
+  format::Placement draw(const commit::ClusterMap& map, const commit::StripeChoice& choice,
+                         std::uint32_t length, std::uint64_t random) const;
   void consider_another_group(const commit::ClusterMap& map, std::uint64_t random);
 
   Links& links_;

@@ -8,9 +8,10 @@ SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
     : memory_(memory),
       setup_(std::move(setup)),
       placer_(links, setup_.spread, setup_.ranks),
-      sender_(std::make_shared<ShardSender>(links,
-                                            ShardSender::Limits{setup_.patience.timeout, setup_.room_wait},
-                                            setup_.gauge, setup_.failed)),
+      sender_(std::make_shared<ShardSender>(
+          links,
+          ShardSender::Limits{setup_.patience.timeout, setup_.room_wait, setup_.rank != format::index_rank},
+          setup_.gauge, setup_.failed)),
       cutter_{setup_.ranks, links.size()},
       id_{{setup_.txn, setup_.rank, setup_.nonce, format::pack_number(setup_.rank, 0)}} {
   require(setup_.nonce != 0, "a writer of segments has been given a nonce");
@@ -35,13 +36,18 @@ format::SegmentBuilder& SegmentWriter::open(std::size_t capacity) {
   return open_.emplace(id_);
 }
 
+commit::Totals SegmentWriter::totals() const {
+  commit::Totals all = totals_;
+  return all += sender_->moves().added;
+}
+
 format::SegmentRef SegmentWriter::seal() {
   const std::uint32_t length = open_.value().size();
   const auto place = [&] { return *await_nodes([&] { return placer_.place(id_, length); }); };
   format::SegmentRef segment{id_, length, place()};
   // Room is granted on the nodes that are in use by then, which may be others than before the wait.
   for (;;) {
-    setup_.await_room(totals_.footprint + format::footprint_of(segment));
+    setup_.await_room(totals().footprint + format::footprint_of(segment));
     if (placer_.in_use(segment)) break;
     segment.placement = place();
   }

@@ -34,10 +34,12 @@ class SegmentWriter {
   std::uint32_t data_shards();
   /// Starts a segment, once there is memory for `capacity` bytes of it.
   format::SegmentBuilder& open(std::size_t capacity);
-  /// Sends the open segment, without waiting for it to be stored.
+  /// Sends the open segment, without waiting for it to be stored. A rank's may yet be `moved`.
   format::SegmentRef seal();
 
-  const commit::Totals& totals() const { return totals_; }
+  /// These two are final only after `finish`.
+  commit::Totals totals() const;
+  std::map<format::SegmentId, format::Placement> moved() const { return sender_->moves().placements; }
   std::vector<commit::Holding> finish() { return sender_->finish(setup_.patience.stop); }
   Instant::duration room_wait() const { return sender_->room_wait(); }
   Status close() { return sender_->close(); }

@@ -1,5 +1,8 @@
 #include "client/segments/shard_sender.hpp"
 
+#include "client/segments/placement.hpp"
+#include "format/segment_builder.hpp"
+
 namespace cairn::client {
 namespace {
 
@@ -8,6 +11,13 @@ constexpr Millis tick_period = 50ms;
 constexpr Millis full_grace = 1s;
 constexpr Millis slow_grace = 1s;
 constexpr Millis slow_penalty = 5s;
+// For nodes that fail this writer but not the coordinator. On a crowded host, connecting takes seconds.
+constexpr Millis unreachable_grace = 3s;
+constexpr std::uint32_t most_failures = 3;
+// Dead nodes' slots pass on within this time. A segment that lacks only their two shards just sends those.
+constexpr Millis stand_in_grace = 2s;
+
+Status changed_memory() { return {Errc::invalid, "borrowed memory was changed before the commit had ended"}; }
 
 }  // namespace
 
@@ -24,14 +34,9 @@ ShardSender::ShardSender(Links& links, Limits limits, std::shared_ptr<Gauge> gau
 
 void ShardSender::send(const format::SegmentRef& segment, std::vector<format::ShardRecord> records,
                        MemoryPool::Piece memory) {
-  const auto flight = std::make_shared<Flight>(Flight{.segment = segment, .memory = std::move(memory)});
-  for (format::ShardRecord& record : records) flight->shards.push_back({std::move(record)});
-  flight->began = flight->last_synced = Clock::now();
-
   const std::lock_guard lock(mutex_);
   if (!failure_.ok()) raise(failure_);
-  flights_.push_back(flight);
-  for (std::uint32_t index = 0; index < flight->shards.size(); ++index) put(flight, index);
+  launch({.segment = segment, .memory = std::move(memory)}, std::move(records));
   if (!std::exchange(ticking_, true)) {
     links_.network().schedule(tick_period, [self = shared_from_this()] { self->tick(); });
   }
@@ -45,6 +50,11 @@ std::vector<commit::Holding> ShardSender::finish(const std::stop_token& stop) {
   return holdings_.joined();
 }
 
+ShardSender::Moves ShardSender::moves() const {
+  const std::lock_guard lock(mutex_);
+  return moves_;
+}
+
 Instant::duration ShardSender::room_wait() const {
   const std::lock_guard lock(mutex_);
   return room_wait_;
@@ -55,6 +65,13 @@ Status ShardSender::close() {
   failed_ = nullptr;
   while (!flights_.empty()) end(FlightPtr(flights_.front()));
   return failure_;
+}
+
+void ShardSender::launch(Flight flight, std::vector<format::ShardRecord> records) {
+  for (format::ShardRecord& record : records) flight.shards.push_back({std::move(record)});
+  flight.began = flight.last_synced = Clock::now();
+  const FlightPtr& launched = flights_.emplace_back(std::make_shared<Flight>(std::move(flight)));
+  for (std::uint32_t index = 0; index < launched->shards.size(); ++index) put(launched, index);
 }
 
 void ShardSender::put(const FlightPtr& flight, std::uint32_t index) {
@@ -88,7 +105,7 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
   shard.failure = result.ok() ? Status{} : result.failure();
   if (result.ok()) {
     shard.synced_by = result.value().boot;
-    shard.record.clear();
+    if (index >= flight->segment.placement.data_shards()) shard.record.clear();
     ++flight->synced;
     flight->last_synced = Clock::now();
     ++gauge_->progress;
@@ -96,14 +113,14 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
     if (const Instant::duration waited = result.value().room_wait; waited > 0ms)
       room_wait_ += std::min(waited, flight->last_synced - std::exchange(waited_until_, flight->last_synced));
   } else if (shard.failure.code == Errc::aborted) {
-    // The verdict names the cause, and gets its time to come however long the shard had waited for room.
-    if (!std::exchange(flight->dropped, true)) flight->last_synced = Clock::now();
+    if (!flight->dropped) flight->dropped = Clock::now();
   } else if (shard.failure.code == Errc::corrupt && !format::is_unchanged(shard.record)) {
-    if (failure_.ok()) failure_ = {Errc::invalid, "borrowed memory was changed before the commit had ended"};
+    if (failure_.ok()) failure_ = changed_memory();
   } else if (shard.failure.code == Errc::invalid) {
     // The node has other bytes under this name. Left out, it would still be counted as holding the shard.
     if (failure_.ok()) failure_ = shard.failure;
   } else {
+    ++shard.failures;
     links_.suspect(shard.node);
   }
   settle_if_ready(flight);
@@ -116,12 +133,15 @@ bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
   // Repair would find no room there either.
   if (shard.awaits_drain) return false;
   if (shard.failure.code == Errc::buffer_full) return waited > full_grace;
-  if (!shard.failure.ok()) return true;
+  if (!shard.failure.ok() || map->slow(shard.node)) return true;
   if (shard.silent()) {
     links_.suspect(shard.node);
     return true;
   }
-  if (waited < slow_grace + (flight.last_synced - flight.began)) return false;
+  // The way from this writer alone may be slow.
+  if (Clock::now() - std::max(flight.last_synced, shard.last_evicting) <
+      slow_grace + (flight.last_synced - flight.began))
+    return false;
   links_.suspect(shard.node, slow_penalty);
   return true;
 }
@@ -153,6 +173,63 @@ void ShardSender::end(const FlightPtr& flight) {
   settled_.notify_all();
 }
 
+std::optional<std::set<NodeId>> ShardSender::failed_nodes(const Flight& flight) const {
+  const auto map = links_.map();
+  std::set<NodeId> nodes = flight.shunned;
+  std::uint32_t failed = 0;
+  bool slow = false;
+  for (const Shard& shard : flight.shards) {
+    if (shard.synced_by) continue;
+    const bool known =
+        !map->up(shard.node) || map->slow(shard.node) || (map->avoided(shard.node) && !shard.failure.ok());
+    // More shards would only make a full buffer fuller.
+    if (!known && shard.failure.code == Errc::buffer_full) return std::nullopt;
+    if (!known && shard.failures < most_failures && Clock::now() - shard.last_heard < unreachable_grace)
+      continue;
+    ++failed;
+    slow |= map->slow(shard.node);
+    if (!known) nodes.insert(shard.node);
+  }
+  if (!slow && flight.synced == flight.segment.placement.data_shards() &&
+      Clock::now() - flight.last_synced < stand_in_grace)
+    return std::nullopt;
+  // If half of the nodes fail one writer, the fault is its own.
+  if (failed < 2 || 2 * nodes.size() >= present_nodes(map->members).size()) return std::nullopt;
+  return nodes;
+}
+
+void ShardSender::move_if_failed(const FlightPtr& flight) {
+  auto shunned = flight->dropped || !failure_.ok() ? std::nullopt : failed_nodes(*flight);
+  const auto placement = shunned ? Placer::place_anew(links_, flight->segment, *shunned) : std::nullopt;
+  if (!placement) return;
+  for (const NodeId node : *shunned) links_.suspect(node, slow_penalty);
+  if (!limits_.may_move) {
+    if (Clock::now() - flight->began > slow_grace)
+      failure_ = {Errc::unavailable, "too few nodes took a segment's shards; two are down or slow"};
+    return;
+  }
+  const format::SegmentRef& before = flight->segment;
+  const format::SegmentRef segment{before.id, before.length, *placement};
+  std::vector<format::ShardRecord> data(before.placement.data_shards());
+  for (std::size_t index = 0; index < data.size(); ++index) data[index] = flight->shards[index].record;
+  std::vector<format::ShardRecord> records = format::cut_again(data, segment);
+  // The new checksums would vouch for changed bytes.
+  if (!std::ranges::all_of(data, format::is_unchanged)) {
+    failure_ = changed_memory();
+    return;
+  }
+  moves_.placements[segment.id] = *placement;
+  // The shards that were synced stay until their version goes.
+  const std::uint64_t unused =
+      (before.placement.shards() - flight->synced) * format::disk_bytes(before.shard_bytes());
+  moves_.added +=
+      {.footprint = format::footprint_of(segment) - std::min(unused, format::footprint_of(segment)),
+       .shard_sum = format::shard_sum_of(segment) - format::shard_sum_of(before)};
+  Flight next{.segment = segment, .memory = flight->memory, .shunned = std::move(*shunned)};
+  end(flight);
+  launch(std::move(next), std::move(records));
+}
+
 bool ShardSender::held_up(const Flight& flight) {
   Status worst;
   std::uint32_t stuck = 0;
@@ -168,8 +245,9 @@ bool ShardSender::held_up(const Flight& flight) {
   if (stuck < 2) return false;
   const Millis limit =
       std::max(worst.code == Errc::buffer_full ? limits_.full : limits_.unavailable, full_grace);
-  if (std::chrono::floor<Millis>(Clock::now() - flight.last_synced) > limit && failure_.ok())
-    failure_ = worst;
+  // After a drop, the verdict names the cause. It gets its time to come however long the shards had waited.
+  const Instant since = std::max(flight.last_synced, flight.dropped.value_or(flight.began));
+  if (std::chrono::floor<Millis>(Clock::now() - since) > limit && failure_.ok()) failure_ = worst;
   return true;
 }
 
@@ -177,8 +255,15 @@ void ShardSender::tick() {
   const std::lock_guard lock(mutex_);
   bool held = false;
   bool queued = false;
+  const auto map = links_.map();
+  const Instant now = Clock::now();
   for (const FlightPtr& flight : std::vector(flights_.begin(), flights_.end())) {
+    for (Shard& shard : flight->shards) {
+      if (!shard.silent()) shard.last_heard = now;
+      if (map->evicting(shard.node)) shard.last_evicting = now;
+    }
     settle_if_ready(flight);
+    if (!flight->over) move_if_failed(flight);
     if (flight->over) continue;
     held |= held_up(*flight);
     queued |= Clock::now() - flight->last_synced > 2 * tick_period;

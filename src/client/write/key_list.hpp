@@ -26,6 +26,11 @@ class KeyList {
   /// The frame lies in the segment that will be added next.
   std::size_t add_frame(std::uint32_t offset, std::uint32_t stored);
   void add_segment(const format::SegmentRef& segment) { segments_.push_back(segment); }
+  void move_segments(const std::map<format::SegmentId, format::Placement>& moved) {
+    for (format::SegmentRef& segment : segments_) {
+      if (const auto found = moved.find(segment.id); found != moved.end()) segment.placement = found->second;
+    }
+  }
   /// The block goes on with `length` raw bytes of the frame, from `skip`. A block of several frames fills
   /// each but its last alike, and no other block is extended meanwhile.
   void extend(std::size_t block, std::size_t frame, std::uint32_t skip, std::uint32_t length);

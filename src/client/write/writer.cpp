@@ -46,8 +46,10 @@ void send_keys(Links& links, Home::Seat& seat, const SortedKeys& keys, const std
       bytes += chunk.first_key.size() + chunk.run.size();
     }
     auto reply = links.start(began.home, Lane::bulk_write, message, {.silence = net::tuning::patience});
-    while (!ready_within(reply, 20ms)) {
+    for (const Instant due = after(silence_grace); !ready_within(reply, 20ms);) {
       if (stop.stop_requested() || seat.standing().moves != began.moves) return;
+      // The keys would wait behind the shards that it has failed to take.
+      if (Clock::now() > due && !links.prompt(began.home)) seat.leave(began);
     }
     // A home may answer small reports, and yet not take the keys.
     if (!reply.get().ok()) return seat.leave(began);
@@ -437,14 +439,22 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
     BaseIndex base(context_, run_, *options_.base, {context_.options.timeout, stop_.get_token()});
     note_tree_changes(base, list, *erasures_, me_.rank);
   }
-  SortedKeys keys = list.sort(me_.rank, seat_->party(), erasures_);
-  if (reuse_) keys = reuse_->completed(std::move(keys));
+  const auto sorted = [&] {
+    SortedKeys own = list.sort(me_.rank, seat_->party(), erasures_);
+    return reuse_ ? reuse_->completed(std::move(own)) : std::move(own);
+  };
+  SortedKeys keys = sorted();
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
   await_room(segments.totals().footprint + keys.bytes);
 
   const Instant sealed = Clock::now();
-  commit::Receipt receipt{segments.totals(), keys.entries, segments.finish()};
+  std::vector<commit::Holding> holdings = segments.finish();
   context_.effort_budget.waited(Clock::now() - sealed);
+  if (const auto moved = segments.moved(); !moved.empty()) {
+    list.move_segments(moved);
+    keys = sorted();
+  }
+  commit::Receipt receipt{segments.totals(), keys.entries, std::move(holdings)};
   receipt.totals.blocks = list.blocks() + (reuse_ ? reuse_->blocks() : 0);
   {
     const std::lock_guard lock(mutex_);

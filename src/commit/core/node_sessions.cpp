@@ -60,6 +60,10 @@ NodeSessions::Arrival NodeSessions::arrive(const Batch& batch, Millis now) {
       mark_slow_nodes(live, map_);
     }
     ruling(batch.node).usual = usual_;
+    if (starts || !node.facts.evicting.waits) node.last_unhindered = now;
+    const Millis hindered = now - node.last_unhindered;
+    const bool evicting = hindered >= timing::told_look && hindered < timing::longest_excused_look;
+    if (std::exchange(map_.nodes[batch.node].evicting, evicting) != evicting) ++map_.stamp.serial;
     refresh(batch.node);
   }
   if (map_.up(batch.node)) node.last_up = now;

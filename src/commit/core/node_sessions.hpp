@@ -112,6 +112,7 @@ class NodeSessions {
     Millis unheeded{0};
     Millis heard{0};
     Millis last_up{0};
+    Millis last_unhindered{0};  ///< When none of its puts waited for an eviction.
     NodeFacts facts;
     MapStamp map;
     std::optional<NodeUpdate> draft;

@@ -36,10 +36,13 @@ void TaskScheduler::Running::release() {
 
 TaskScheduler::Handle TaskScheduler::start(Task task, std::optional<NodeId> preferred) {
   Entry entry{0, task.index(), needs_archive(task)};
-  const bool choosy = failures_in_a_row_.at(entry.kind) < failures_before_last_resort;
+  // No other node can do a node's part in the repair of an open version.
+  const auto* repair = std::get_if<RepairTask>(&task);
+  const bool bound = repair != nullptr && repair->open != TxnId::none;
+  const bool choosy = !bound && failures_in_a_row_.at(entry.kind) < failures_before_last_resort;
   for (std::uint32_t tried = 0;; ++tried) {
     entry.node = preferred.value_or(0);
-    entry.last_resort = is_slow(entry);
+    entry.last_resort = bound || is_slow(entry);
     const bool passed_over = entry.last_resort && choosy && tried <= roster_.size();
     if (preferred && roster_.map().up(entry.node) && !passed_over) break;
     if (tried == 2 * roster_.size()) return nullptr;

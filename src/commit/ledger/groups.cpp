@@ -75,6 +75,51 @@ class Regrouping {
     }
   }
 
+  // A segment whose two lost shards are rebuilt on two nodes that have one each still survives any failure.
+  void stand_in(Group& group, const std::set<NodeId>& missed) {
+    for (const bool as_second : {false, true}) {
+      std::vector<Slot*> lacking;
+      for (Slot& slot : group) {
+        if (!slot.empty() && missed.contains(slot.front())) lacking.push_back(&slot);
+      }
+      const auto elsewhere = [&](const Slot* slot) {
+        return !same_domain(slot->front(), lacking.front()->front());
+      };
+      const auto second = [&](const Slot& slot) { return is_second_slot(map_, group, slot); };
+      if (lacking.empty() ||
+          (std::ranges::none_of(lacking, elsewhere) && std::ranges::none_of(group, second)))
+        return;
+      if (as_second && !writable(group)) return;
+      // Only a node that is a whole domain may have two shards of a segment, so that spare_shards sees it.
+      const std::vector<NodeId> present = present_nodes(map_.members);
+      const bool lone = map_.domains.sizes(present).size() == present.size();
+      for (Slot* slot : lacking) {
+        const auto fit = [&](NodeId node) {
+          return as_second ? slots_of(group, node) == 1 && (lone || same_domain(slot->front(), node))
+                           : may_take(group, *slot, node, 1);
+        };
+        const auto rank = [&](NodeId node) {
+          return std::tuple(map_.avoided(node), map_.slow(node), !may_take(group, *slot, node),
+                            !lists(*slot, node), load_[node]);
+        };
+        if (const auto node = best(fit, rank)) give(*slot, *node);
+      }
+    }
+  }
+
+  void part_second_slots(Group& group) {
+    for (const bool to_former : {true, false}) {
+      for (Slot& slot : group) {
+        if (slot.empty() || slots_of(group, slot.front()) == 1) continue;
+        const auto fit = [&](NodeId node) {
+          return (to_former ? lists(slot, node) : is_second_slot(map_, group, slot)) &&
+                 may_take(group, slot, node, 1);
+        };
+        if (const auto node = best(fit, [&](NodeId other) { return load_[other]; })) give(slot, *node);
+      }
+    }
+  }
+
   void make_room(Group& group, Slot& slot, const std::set<NodeId>& unused) {
     const auto fit = [&](NodeId node) { return !map_.avoided(node) && may_take(group, slot, node); };
     if (const auto node = best(fit, [&](NodeId other) { return load_[other]; })) return give(slot, *node);
@@ -137,9 +182,12 @@ class Regrouping {
     }
   }
 
-  std::vector<Group> run(const std::function<bool(NodeId)>& long_dead, const Spaces& spaces) {
+  std::vector<Group> run(const std::function<bool(NodeId)>& long_dead, const Spaces& spaces,
+                         const std::set<NodeId>& missed) {
     relieve(long_dead, true);
+    for (Group& group : groups_) part_second_slots(group);
     relieve(long_dead, false);
+    for (Group& group : groups_) stand_in(group, missed);
     for (const NodeId node : spaces.cramped) {
       for (Group& group : groups_) {
         const auto slot = std::ranges::find_if(group, std::bind_front(holds, node));
@@ -166,6 +214,9 @@ class Regrouping {
     widen(groups_.size() - 1);
   }
 
+  static std::ptrdiff_t slots_of(const Group& group, NodeId node) {
+    return std::ranges::count_if(group, std::bind_front(holds, node));
+  }
   bool writable(const Group& group) const {
     return StripeChoice(map_, group, [](NodeId) { return true; }).width() > 0;
   }
@@ -238,8 +289,8 @@ std::vector<Group> first_groups(const Membership& members) {
 }
 
 std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved,
-                           const Spaces& spaces) {
-  return Regrouping(map, moved).run(long_dead, spaces);
+                           const Spaces& spaces, const std::set<NodeId>& missed) {
+  return Regrouping(map, moved).run(long_dead, spaces, missed);
 }
 
 }  // namespace cairn::commit

@@ -22,7 +22,10 @@ struct Spaces {
 /// One step towards groups in which only live, active nodes hold slots, and all about equally many. A node
 /// holds one slot of a group at most, and two slots that are in different failure domains stay so.
 /// `moved` says that every unpersisted shard is with the first holder of its slot.
+///
+/// `missed` are dead nodes that an open version has used. Where it could not commit without them, they lose
+/// their slots at once: to spares, or else as second slots to nodes of the group, until a spare comes.
 std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved,
-                           const Spaces& spaces = {});
+                           const Spaces& spaces = {}, const std::set<NodeId>& missed = {});
 
 }  // namespace cairn::commit

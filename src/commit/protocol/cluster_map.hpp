@@ -36,6 +36,7 @@ struct NodeView {
   std::uint8_t fill = 0;  ///< The percentage of its capacity that cannot be evicted, or is kept for repair.
   bool avoided = false;   ///< It is out of space or small, and the others can do without it.
   SlowParts slow;
+  bool evicting = false;  ///< Its puts have lately begun to wait for a look in the archive.
 
   bool operator==(const NodeView&) const = default;
 };
@@ -58,6 +59,7 @@ struct ClusterMap {
   SlowParts slow_parts(NodeId node) const { return node < nodes.size() ? nodes[node].slow : SlowParts{}; }
   /// Whether shards go to it and come from it slowly.
   bool slow(NodeId node) const { return slow_parts(node).disk || slow_parts(node).link; }
+  bool evicting(NodeId node) const { return node < nodes.size() && nodes[node].evicting; }
   bool takes_new_segments(NodeId node) const { return takes_shards(node) && !avoided(node); }
   /// Those that are not up, and have not retired.
   std::vector<NodeId> down_nodes() const;

@@ -1,12 +1,23 @@
 #include "commit/protocol/stripes.hpp"
 
+#include <algorithm>
+
 namespace cairn::commit {
+
+bool is_second_slot(const ClusterMap& map, const Group& group, const Slot& slot) {
+  const auto rank = [&](const Slot& one) {
+    return std::pair(std::ranges::count_if(one, [&](NodeId node) { return !map.up(node); }), &one);
+  };
+  return !slot.empty() && std::ranges::any_of(group, [&](const Slot& other) {
+    return &other != &slot && !other.empty() && other.front() == slot.front() && rank(other) < rank(slot);
+  });
+}
 
 StripeChoice::StripeChoice(const ClusterMap& map, const Group& group,
                            const std::function<bool(NodeId)>& wanted) {
   std::map<std::uint32_t, std::vector<std::uint32_t>> by_domain;
   for (std::uint32_t slot = 0; slot < group.size(); ++slot) {
-    if (group[slot].empty()) continue;
+    if (group[slot].empty() || is_second_slot(map, group, group[slot])) continue;
     const NodeId node = group[slot].front();
     if (map.takes_new_segments(node) && wanted(node)) by_domain[map.domains.of(node)].push_back(slot);
   }

@@ -5,9 +5,12 @@
 
 namespace cairn::commit {
 
+/// Whether the slot's node only stands in there, beside another slot of the group that is its own.
+bool is_second_slot(const ClusterMap& map, const Group& group, const Slot& slot);
+
 class StripeChoice {
  public:
-  /// Among the group's slots whose nodes take shards and are `wanted`.
+  /// Among the group's slots whose nodes take shards and are `wanted`. Second slots are left out.
   StripeChoice(const ClusterMap& map, const Group& group, const std::function<bool(NodeId)>& wanted);
 
   /// The width for a large segment. 0 if the domains are too few for one data shard.

@@ -34,6 +34,10 @@ constexpr Millis slow_write = 500ms;
 /// A version that takes no more room for this long no longer has half of the buffer kept for it.
 constexpr Millis lead_life = 3s;
 
+/// Between these two, writers are told that a node waits to evict, and so do not leave it out as slow.
+constexpr Millis told_look = 300ms;
+constexpr Millis longest_excused_look = 10s;
+
 constexpr Millis task_retry = 250ms;
 constexpr Millis repair_retry = 5s;
 constexpr Millis drain_gives_way = 60s;  ///< The longest that a share whose upload failed waits for repair.

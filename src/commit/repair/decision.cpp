@@ -151,12 +151,13 @@ Status check_data(const Ledger& ledger, const OpenVersion& version) {
 
 // A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'. It takes in
 // what the version borrows from packs that the archive may lack.
-Status repair_first(CoordinatorState& state, OpenVersion& version) {
+Status repair_first(CoordinatorState& state, const RepairPlan& repair, OpenVersion& version) {
   version.trouble = {Errc::unavailable,
                      "too few of the nodes that took its shards are up for it to survive a failure"};
   const std::set<TxnId> lenders = lacking_lenders(state.ledger, version.record);
   if (!lenders.empty()) version.trouble.message += ", or it inherits data that the archive has lost";
-  if (!version.repair && state.now >= version.repair_at) {
+  // Two repairs at once would rebuild the same shards.
+  if (!version.repair && state.now >= version.repair_at && !repair.open().under_way(version.record.txn)) {
     version.damages = state.roster.damages();
     version.repair.emplace(version.record, state.roster.up_nodes().size(),
                            [lenders](const Portion& portion) { return RepairTask{portion, false, lenders}; });
@@ -180,8 +181,18 @@ Status repair_first(CoordinatorState& state, OpenVersion& version) {
 }  // namespace
 
 int spare_shards(const NodeSessions& roster, const Holding& holding) {
-  return spare_without(holding,
-                       static_cast<std::uint16_t>(holding.placement.slots & ~roster.live_slots(holding)));
+  const auto missing = static_cast<std::uint16_t>(holding.placement.slots & ~roster.live_slots(holding));
+  int spare = spare_without(holding, missing);
+  // A node that has a second slot takes two shards with it.
+  for (auto one = holding.holders.begin(); one != holding.holders.end(); ++one) {
+    std::uint16_t slots = 0;
+    for (auto other = one; other != holding.holders.end(); ++other) {
+      if (other->node == one->node) slots |= 1U << other->slot;
+    }
+    if (std::popcount(slots) > 1)
+      spare = std::min(spare, std::max(spare_without(holding, missing | slots) + 1, 0));
+  }
+  return spare;
 }
 
 bool crowded(const NodeSessions& roster, const Holding& holding) {
@@ -211,7 +222,7 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
     if (next) fatal = check_data(state.ledger, version);
     if (next && fatal.ok() && version.judged)
       fatal = check_history_again(state.ledger, version.record, *version.judged);
-    if (next && fatal.ok() && !safe_to_commit(state, version)) fatal = repair_first(state, version);
+    if (next && fatal.ok() && !safe_to_commit(state, version)) fatal = repair_first(state, repair, version);
     // Waiting for a lower version is no trouble of its own.
     if (version.indexed() && !next) version.trouble = {};
 

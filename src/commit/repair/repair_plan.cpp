@@ -112,7 +112,8 @@ bool RepairPlan::start(TxnId txn, std::size_t places) {
   return true;
 }
 
-void RepairPlan::advance(const OpenVersions& versions) {
+void RepairPlan::advance(OpenVersions& versions) {
+  open_.advance(versions);
   const auto settled = [this](const auto& entry) { return !needs_parity(entry.first); };
   std::erase_if(running_, settled);
   std::erase_if(due_, settled);

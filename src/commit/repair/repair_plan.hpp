@@ -2,13 +2,13 @@
 // the buffer keeps because the archive has lost it.
 #pragma once
 
-#include "commit/versions/open_versions.hpp"
+#include "commit/repair/open_repair.hpp"
 
 namespace cairn::commit {
 
 class RepairPlan {
  public:
-  explicit RepairPlan(CoordinatorState& state) : state_(state) {}
+  explicit RepairPlan(CoordinatorState& state) : state_(state), open_(state) {}
 
   /// Notes what has happened to the nodes. Call it before commits are decided.
   void observe();
@@ -23,7 +23,8 @@ class RepairPlan {
   std::optional<TxnId> first_due() const;
   bool idle() const { return due_.empty(); }
   /// Versions that open ones wait for go first.
-  void advance(const OpenVersions& versions);
+  void advance(OpenVersions& versions);
+  const OpenRepair& open() const { return open_; }
   /// Whether a version is being repaired for the first time since it became due, and has met no trouble.
   bool under_way() const;
   /// Whether a repair has left a version short of shards, and nothing has happened since.
@@ -51,6 +52,7 @@ class RepairPlan {
   bool start(TxnId txn, std::size_t places);
 
   CoordinatorState& state_;
+  OpenRepair open_;
   std::uint64_t upheavals_ = 0;
   std::map<TxnId, Due> due_;  ///< Versions not known to have every shard.
   /// The same, in the order of their repair. A version keeps its turn until a repair of it has ended, so a

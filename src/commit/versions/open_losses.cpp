@@ -3,7 +3,6 @@
 #include <limits>
 
 #include "commit/protocol/timing.hpp"
-#include "commit/versions/waiting.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -37,12 +36,14 @@ void doubt_restarted(OpenVersion& version) {
   }
 }
 
-// Empty if the version lacks nothing.
-std::string name_loss(const CoordinatorState& state, const OpenVersion& version) {
+std::string name_restart(NodeId node) {
+  return fmt::format("node {} has restarted, and perhaps lacks shards of an open version", node);
+}
+
+}  // namespace
+
+std::string name_open_loss(const CoordinatorState& state, const OpenVersion& version) {
   const Membership& members = state.ledger.members();
-  const auto perhaps = [](NodeId node) {
-    return fmt::format("node {} has restarted, and perhaps lacks shards of an open version", node);
-  };
   for (const auto& [node, most] : version.most_bytes) {
     if (most == some_lost || (node < members.size() && members[node].retired()))
       return fmt::format("node {} lacks shards of an open version", node);
@@ -50,16 +51,18 @@ std::string name_loss(const CoordinatorState& state, const OpenVersion& version)
   if (!version.bytes_known)
     return "after a restart it is not known whether a node lacks shards of an open version";
   for (const auto& [node, most] : version.most_bytes) {
-    if (most == perhaps_lost) return perhaps(node);
-  }
-  // The others may be about to report their first shards.
-  for (const auto& [node, last_up] : version.restarted) {
-    if (state.now <= last_up + timing::out_of_touch) return perhaps(node);
+    if (most == perhaps_lost) return name_restart(node);
   }
   return {};
 }
 
-}  // namespace
+// The others may be about to report their first shards.
+std::string name_fresh_restart(const CoordinatorState& state, const OpenVersion& version) {
+  for (const auto& [node, last_up] : version.restarted) {
+    if (state.now <= last_up + timing::out_of_touch) return name_restart(node);
+  }
+  return {};
+}
 
 void note_open_shards(const CoordinatorState& state, OpenVersions& versions, const Batch& batch,
                       Millis last_up) {
@@ -95,14 +98,10 @@ void note_open_shards(const CoordinatorState& state, OpenVersions& versions, con
   }
 }
 
-void describe_open_losses(const CoordinatorState& state, const OpenVersions& versions, Health& health) {
-  for (const auto& [txn, version] : versions.all()) {
-    const std::string loss = name_loss(state, version);
-    if (loss.empty()) continue;
-    ++health.versions_awaiting_repair;
-    health.problems.push_back(
-        fmt::format("{}, so repair waits for {}", loss, name_commit(state, versions, version)));
-  }
+void forget_open_losses(const CoordinatorState& state, OpenVersion& version) {
+  version.most_bytes.clear();
+  version.bytes_known = true;
+  for (const NodeId node : state.roster.up_nodes()) compare(version, node, state.roster.facts(node));
 }
 
 }  // namespace cairn::commit

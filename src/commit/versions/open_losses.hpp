@@ -1,5 +1,5 @@
-// Finds the open versions of which a node has lost shards. Repair goes by a version's index, so it cannot
-// mend them before they finish, and until then the cluster must not be said to have a disk to spare.
+// Finds the open versions of which a node has lost shards. Until they are repaired, the cluster must
+// not be said to have a disk to spare.
 // A version of which no node has kept a copy, as when all have restarted, counts as one of them.
 #pragma once
 
@@ -12,7 +12,11 @@ namespace cairn::commit {
 void note_open_shards(const CoordinatorState& state, OpenVersions& versions, const Batch& batch,
                       Millis last_up);
 
-/// Adds them to those that await repair.
-void describe_open_losses(const CoordinatorState& state, const OpenVersions& versions, Health& health);
+/// Empty if the version lacks nothing.
+std::string name_open_loss(const CoordinatorState& state, const OpenVersion& version);
+/// The same for a restart that may yet turn out to be a loss.
+std::string name_fresh_restart(const CoordinatorState& state, const OpenVersion& version);
+/// A repair has left the version whole.
+void forget_open_losses(const CoordinatorState& state, OpenVersion& version);
 
 }  // namespace cairn::commit

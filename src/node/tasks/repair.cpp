@@ -24,8 +24,11 @@ using client::Survey;
 
 constexpr client::Wait wait{.silence = 2s};
 
-// A node whose disk crawls still gives signs of life.
-constexpr Millis longest_read = 5s;
+// A node whose disk crawls still gives signs of life. The wait for a turn on our own link does not count.
+constexpr client::Wait read_wait{.timeout = 5s, .silence = wait.silence};
+
+// Of these, two may be lost, and two be on the nodes that are owed those. The rest spread the work.
+constexpr std::uint32_t leading_shards = 8;
 
 using Boots = std::map<NodeId, BootId>;
 
@@ -85,11 +88,11 @@ std::vector<Buffer> rebuild_from_shards(Resources& node, const commit::ClusterMa
   std::map<std::uint8_t, std::future<Result<Buffer>>> replies;
   for (const std::uint8_t index : sources) {
     const ReadShard request{segment.shard(index), 0, segment.shard_bytes(), Priority::background};
-    replies[index] = node.links().pull(map.holders(segment, index).front(), request, request.length, wait);
+    replies[index] =
+        node.links().pull(map.holders(segment, index).front(), request, request.length, read_wait);
   }
   std::vector<Buffer> shards(segment.placement.shards());
   for (auto& [index, reply] : replies) {
-    if (!ready_within(reply, longest_read)) return {};
     Result<Buffer> shard = reply.get();
     if (!shard.ok() || shard.value().size() != segment.shard_bytes()) return {};
     shards[index] = std::move(shard.value());
@@ -162,6 +165,38 @@ void mend(Resources& node, Repairs& repairs, client::SegmentReader& reader, cons
   }
 }
 
+/// The segments of which this node holds one of the first shards, with a bit for each of those.
+std::map<format::SegmentRef, std::uint32_t> first_shards(Resources& node, TxnId txn,
+                                                         const std::stop_token& stop) {
+  std::map<format::SegmentRef, std::uint32_t> firsts;
+  for (const format::ShardId& id : node.store.inventory(txn)) {
+    if (id.number() >= leading_shards) continue;
+    check_stop(stop);
+    const auto header = node.store.header_of(id);
+    if (!header) fail(Errc::io, "node {} cannot read the header of a shard", node.self);
+    if (header->segment.valid()) firsts[header->segment] |= 1U << id.number();
+  }
+  return firsts;
+}
+
+/// The bit of the shard whose holder repairs a segment of an open version. A node that is owed another is
+/// passed over, since its link is needed for that.
+std::uint32_t leading_shard(const commit::ClusterMap& map, const Survey::Finding& finding) {
+  const format::SegmentRef& segment = finding.segment;
+  std::set<NodeId> owed;
+  for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
+    const auto slot = map.holders(segment, index);
+    if ((finding.held >> index & 1) == 0 && !slot.empty()) owed.insert(slot.front());
+  }
+  std::vector<std::uint32_t> fit;
+  for (std::uint32_t index = 0; index < leading_shards; ++index) {
+    if ((finding.held >> index & 1) != 0 && !owed.contains(map.holders(segment, index).front()))
+      fit.push_back(index);
+  }
+  return 1U << (fit.empty() ? std::countr_zero(finding.held)
+                            : fit[mix(format::hash_of(segment.id)) % fit.size()]);
+}
+
 }  // namespace
 
 std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
@@ -184,12 +219,18 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
   });
   const auto booted = boots | std::views::keys;
   const std::vector<NodeId> up_nodes(booted.begin(), booted.end());
+  const bool open = task.open != TxnId::none;
+  const auto firsts =
+      open ? first_shards(node, task.open, stop) : std::map<format::SegmentRef, std::uint32_t>();
   const auto take_in = [&](const std::vector<Survey::Finding>& findings) {
     check_stop(stop);
     std::vector<Mending> all;
     for (const Survey::Finding& finding : findings) {
       if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
       const format::SegmentRef& segment = finding.segment;
+      // One that cannot be read may still be on its way, or have been placed anew. The commit finds a lost
+      // one.
+      if (open && (!finding.readable() || (leading_shard(*map, finding) & firsts.at(segment)) == 0)) continue;
       if (task.evictable && !finding.readable()) {
         if (!only_staged) copies.add(segment, false, up_nodes);
         continue;
@@ -210,6 +251,11 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
     for (const Mending& mending : all) holdings.add(mending.holding);
   };
   Survey survey(node.links(), map, up, wait, take_in);
+  if (open) {
+    for (const format::SegmentRef& segment : firsts | std::views::keys) survey.add(segment);
+    survey.settle();
+    return holdings.joined();
+  }
   commit::SegmentShare share(portion);
   const auto surveyed = attempt([&] {
     visit_portion({.root = portion.root, .stretch = portion.stretch}, reader,

@@ -220,5 +220,46 @@ TEST(Groups, AClusterGrowsAndShrinksWithEvenLoadsAndFullWidth) {
   }
 }
 
+/// Regroups once while those nodes are down, though not for long, and an open version has used them.
+void miss(Cluster& cluster, const std::set<NodeId>& missed) {
+  ClusterMap& map = cluster.map;
+  for (NodeId node = 0; node < map.nodes.size(); ++node) map.nodes[node].up = !missed.contains(node);
+  map.set_groups(regroup(map, [](NodeId) { return false; }, false, {}, missed));
+}
+
+TEST(StandIns, SparesTakeOverAtOnceOnlyWhereTwoDomainsAreMissed) {
+  Cluster cluster{Membership(64)};
+  const std::vector<Group> before = cluster.map.groups;
+  miss(cluster, {7});
+  EXPECT_EQ(cluster.map.groups, before);
+  miss(cluster, {7, 8});
+  EXPECT_NE(cluster.map.groups, before);
+  for (std::size_t group = 0; group < before.size(); ++group) {
+    const auto dead =
+        std::ranges::count_if(before[group], [&](const Slot& slot) { return !cluster.map.up(slot.front()); });
+    EXPECT_EQ(cluster.choice(group).width(), dead == 1 ? 15 : 16);
+    EXPECT_EQ(cluster.map.groups[group] == before[group], dead < 2);
+  }
+}
+
+TEST(StandIns, WithNoSpareTwoNodesTakeASecondSlotUntilItsOwnReturns) {
+  Cluster cluster{Membership(6)};
+  miss(cluster, {4, 5});
+  EXPECT_EQ(cluster.loads(), (std::vector{2, 2, 1, 1, 0, 0}));
+  EXPECT_EQ(cluster.choice(0).draw(cluster.choice(0).width(), 1), 0b1111);
+  miss(cluster, {5});
+  EXPECT_EQ(cluster.loads(), (std::vector{1, 2, 1, 1, 1, 0}));
+  miss(cluster, {});
+  for (NodeId node = 0; node < 6; ++node) EXPECT_EQ(cluster.map.groups[0][node].front(), node);
+}
+
+TEST(StandIns, ASecondSlotStaysInItsRack) {
+  Cluster cluster(racks({2, 2, 2, 2}));
+  miss(cluster, {0, 1});
+  EXPECT_EQ(cluster.loads(), std::vector(8, 1));
+  miss(cluster, {0, 2});
+  EXPECT_EQ(cluster.loads(), (std::vector{0, 2, 0, 2, 1, 1, 1, 1}));
+}
+
 }  // namespace
 }  // namespace cairn::commit

@@ -251,6 +251,7 @@ TEST_F(LostHome, ADeadWriterIsRememberedThroughRestartsOfEveryNode) {
 class OpenLosses : public LostHome {
  protected:
   OpenLosses() {
+    repairs_end = false;
     for (NodeId node = 0; node < nodes; ++node) set_bytes(node, 100);
     live(300ms, {first, second});
   }
@@ -288,14 +289,20 @@ TEST_F(OpenLosses, TheCoordinatorsOwnLossShowsAsSoonAsACopyComes) {
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("node 0 lacks shards")));
 }
 
-TEST_F(OpenLosses, ARestartOfAllLeavesADoubtThatOnlyTheCommitEnds) {
+TEST_F(OpenLosses, ARestartOfAllLeavesADoubtThatOnlyARepairEnds) {
   restart_all();
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("not known whether a node lacks shards")));
   lose_coordinator();
   live(300ms, {first, second});
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("not known whether a node lacks shards")));
-  live(300ms, {finished(first), finished(second), finished(writer_of(3, 1, 2, 3))});
-  EXPECT_EQ(verdicts.at(2).state, State::committed);
+  repairs_end = true;
+  shards_after_repair = 3;
+  restart_all();
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("not known whether a node lacks shards")));
+  shards_after_repair = nodes;
+  ++facts[3].damage;
+  live(300ms, {first, second});
+  EXPECT_EQ(verdicts.at(2).state, State::open);
   EXPECT_THAT(problems(), IsEmpty());
 }
 

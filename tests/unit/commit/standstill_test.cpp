@@ -281,6 +281,7 @@ TEST_F(Standstill, StatusNamesRoomWhenItsJobsOtherVersionStopsAVersionsDeadline)
   commit(1, "earlier", 3 * GiB);
   begin(2, "state", "job").wanted = GiB;
   const TxnId plots = begin(3, "plots", "job").txn;
+  repairs_end = false;
   facts[0].open_bytes[plots] = MiB;
   live(1s);
   facts[0].open_bytes.clear();

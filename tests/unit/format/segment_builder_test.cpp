@@ -50,9 +50,26 @@ class BothWays {
       ASSERT_TRUE(record.substr(shard_header_bytes) == text_of(expected[index])) << index << " of " << k;
       EXPECT_EQ(check_shard(bytes_of(record)).id, (ShardId{id, static_cast<std::uint8_t>(index)}));
     }
+    for (const std::uint32_t other : {1U, 5U, 14U}) expect_cut_again(std::span(records).first(k), other);
   }
 
  private:
+  void expect_cut_again(std::span<const ShardRecord> data, std::uint32_t k) const {
+    SegmentRef segment = segment_of(plain_.size(), k);
+    segment.placement.group |= Placement::anew_bit;
+    const auto expected =
+        cut(segment, Buffer::copy_of(bytes_of(plain_ + std::string(cut_padding_bytes, '?'))));
+    const auto records = cut_again(data, segment);
+    ASSERT_EQ(records.size(), expected.size());
+    for (std::uint32_t index = 0; index < k + 2; ++index) {
+      const std::string record = joined(records[index]);
+      ASSERT_TRUE(record.substr(shard_header_bytes) == text_of(expected[index])) << index << " of " << k;
+      const ShardHeader header = check_shard(bytes_of(record));
+      EXPECT_EQ(header.id.index, 16 * k + index);
+      EXPECT_EQ(header.segment, segment);
+    }
+  }
+
   FrameEncoder encoder_;
   SegmentBuilder builder_{id};
   std::string plain_;

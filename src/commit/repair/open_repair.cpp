@@ -1,0 +1,81 @@
+#include "commit/repair/open_repair.hpp"
+
+#include <ranges>
+
+#include "commit/protocol/timing.hpp"
+#include "commit/repair/decision.hpp"
+#include "commit/versions/open_losses.hpp"
+#include "commit/versions/waiting.hpp"
+
+namespace cairn::commit {
+
+void OpenRepair::advance(OpenVersions& versions) {
+  const NodeSessions& roster = state_.roster;
+  std::erase_if(watches_, [&](const auto& entry) { return !versions.all().contains(entry.first); });
+  for (auto& [txn, version] : versions.all()) {
+    Watch& watch = watches_.try_emplace(txn, roster.map().stamp.groups).first->second;
+    if (version.most_bytes.empty()) watch.groups = roster.map().stamp.groups;
+    // A node may lose what repair has given it before it has reported that.
+    const bool outdated = watch.upheavals != 0 && watch.upheavals != roster.upheavals();
+    watch.due |=
+        outdated || watch.groups != roster.map().stamp.groups || !name_open_loss(state_, version).empty();
+    const bool commits_next =
+        version.finished() && state_.ledger.run(version.record.run).open.begin()->second == txn;
+    if (outdated) watch.round.clear();
+    if (!watch.round.empty()) {
+      collect(version, watch);
+    } else if (watch.due && !commits_next && (outdated || state_.now >= watch.retry_at)) {
+      watch.upheavals = roster.upheavals();
+      for (const NodeId node : roster.up_nodes())
+        watch.round.push_back(state_.tasks.start(RepairTask{.open = txn}, node));
+    }
+  }
+}
+
+void OpenRepair::collect(OpenVersion& version, Watch& watch) {
+  if (!std::ranges::all_of(watch.round, [](const auto& task) { return task->result().has_value(); })) return;
+  const auto whole = [this](const Holding& holding) {
+    return spare_shards(state_.roster, holding) == limits::parity_shards;
+  };
+  bool failed = false;
+  // A segment of which too few shards answer passes for one that is still being sent, and is not reported.
+  const ClusterMap& map = state_.roster.map();
+  watch.due = std::ranges::any_of(map.groups | std::views::join,
+                                  [&](const Slot& slot) { return !slot.empty() && !map.up(slot.front()); });
+  for (const auto& task : std::exchange(watch.round, {})) {
+    failed |= !task->result()->status.ok();
+    watch.due |= failed || !std::ranges::all_of(task->result()->holdings, whole);
+  }
+  watch.retry_at = state_.now + (failed ? timing::task_retry : timing::repair_retry);
+  if (watch.due) return;
+  watch.groups = state_.roster.map().stamp.groups;
+  forget_open_losses(state_, version);
+}
+
+bool OpenRepair::in_place(TxnId txn) const {
+  const auto watch = watches_.find(txn);
+  return watch != watches_.end() && !watch->second.due &&
+         watch->second.upheavals == state_.roster.upheavals();
+}
+
+bool OpenRepair::under_way(TxnId txn) const {
+  const auto watch = watches_.find(txn);
+  return watch != watches_.end() && std::ranges::any_of(watch->second.round, [this](const auto& task) {
+           return !task->result() && !state_.roster.map().slow(task->node());
+         });
+}
+
+void OpenRepair::describe(const OpenVersions& versions, Health& health) const {
+  for (const auto& [txn, version] : versions.all()) {
+    std::string why = name_open_loss(state_, version);
+    if (why.empty()) why = name_fresh_restart(state_, version);
+    if (const auto watch = watches_.find(txn); why.empty() && watch != watches_.end() && watch->second.due)
+      why = "the nodes have changed, and perhaps one lacks shards of an open version";
+    if (why.empty()) continue;
+    ++health.versions_awaiting_repair;
+    health.problems.push_back(fmt::format("{}, which is repaired during the wait for {}", why,
+                                          name_commit(state_, versions, version)));
+  }
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,59 @@
+"""A version goes on to its commit when nodes fail under it, and then survives one more failure."""
+
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import (MiB, Start, begin_and_put, commit, digests, drain_held, in_own_network, job_of, members,
+                     shard_files, succeed, wait_state)
+
+
+def others(cluster: Cluster, nodes: int) -> list[int]:
+    """All but the coordinator, and those with no seat first."""
+    seated, leader = members(cluster), cluster.coordinator()
+    return sorted(set(range(nodes)) - {leader}, key=lambda node: node in seated)
+
+
+@pytest.mark.parametrize("nodes", [8, 18])
+def test_a_version_commits_though_two_nodes_die_under_it(start: Start, nodes: int) -> None:
+    """Some segments are settled on them, and others on their way. Only 18 nodes have spares."""
+    cluster = start("--nodes", nodes, "--capacity", "1GiB", "--replace-after", "1h")
+    cluster.wait_healthy()
+    with drain_held(cluster), job_of(cluster, "r", 4) as job:
+        first = begin_and_put(job, 1, 100)
+        settled = begin_and_put(job, 2, 2 * MiB)
+        succeed(job.step("finish", version=2))
+        wait_state(cluster, "r", 2, "finished")
+        dead = others(cluster, nodes)[:2]
+        with cluster.paused(*dead):
+            for part in succeed(job.step("put", version=1, sizes={"more": 2 * MiB})):
+                first.update(part)
+            succeed(commit(job, 1) + job.step("wait", version=2))
+            # With no spare, the fullest node has two shards of some segments.
+            fullest = max(set(range(nodes)) - set(dead),
+                          key=lambda node: sum(file.stat().st_size for file in shard_files(cluster, node)))
+            cluster.wipe(fullest)
+            assert (digests(cluster, "r", 1), digests(cluster, "r", 2)) == (first, settled)
+        cluster.up()
+        cluster.run("wait")
+    cluster.run("persist", "r", 2)
+    for version in (1, 2):
+        assert cluster.json("verify", "r", version)["bad_shards"] == 0
+
+
+def test_an_open_version_outlives_three_disks_in_turn(cluster: Cluster) -> None:
+    with job_of(cluster, "r", 2) as job:
+        parts = begin_and_put(job, 1, MiB // 2)
+        succeed(job.step("finish", [0], version=1))
+        wait_for("its shards", lambda: all(shard_files(cluster, node) for node in range(6)))
+        cluster.wait_status("rank 0 to finish", lambda status: status["open"][0]["why"].startswith("rank 1 "))
+        for node in others(cluster, 6)[:3]:
+            cluster.wipe(node)
+            cluster.up()
+            cluster.run("wait")
+        succeed(commit(job, 1, [1]))
+    assert digests(cluster, "r", 1) == parts
+
+
+def test_a_rank_leaves_a_home_that_gets_only_small_packets(tmp_path: Path) -> None:
+    assert "saved" in in_own_network("bad_links.py", tmp_path / "cluster", "mtu-shards", as_init=True)
