@@ -62,3 +62,5 @@ always slow stretches a deadline only in proportion.
 A finished version that cannot commit still has its clock stopped by every write. It waits for tasks, which the store does hold back.
 
 Three `BusyCatalog.*` tests fail at f33a332. The other three guard the pause, and each fails if its half of the rule is taken out.
+
+Open versions have since gained a repair of their own; see [placing anew](placing-anew.md).

@@ -2,13 +2,11 @@
 
 import contextlib
 import random
-import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import Any
 
 from .cluster import wait_for
 from .history import Recorder

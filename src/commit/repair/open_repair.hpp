@@ -1,5 +1,5 @@
 // Repairs versions that are not yet about to commit. They have no index to go by, so every node repairs the
-// segments that it knows of from its own shards. See journal/open-losses.md.
+// segments that it knows of from its own shards. See journal/placing-anew.md.
 #pragma once
 
 #include "commit/versions/open_versions.hpp"

@@ -1,0 +1,43 @@
+# Two nodes fail under a checkpoint
+
+A tester (a model) killed two nodes of one stripe. On 20 or 64 nodes the job stalled for 31 to 36 s, until `replace_after`. On 12 the version was aborted.
+Segments on their way were retried at the same slots, and settled ones had only k shards left, which no commit accepts.
+
+## Segments on their way
+
+| Option | Verdict |
+|---|---|
+| A new segment ID | It seeds every frame's checksum and is the segment's place in its pack, which would get holes |
+| Move only the two shards | A full stripe has no free slot, and a slow node must keep its slots |
+| Count the placements in the shards' names | One byte allows 14 |
+| **Cut again, and put k in the names** | Chosen: shards then share a name only if they have the same bytes |
+
+Abandoned shards stay until their version goes, and count in its footprint. They spoil the sum of hashes, so a listing surveys that version.
+Pages of an index name each other's placements, so there the build fails and is tried again.
+
+## Settled segments
+
+The dead nodes' slots pass on after a second. With no spare, two nodes each take a second slot: k + 2 shards on k nodes survive any one of them.
+An open version has no index, and its writers may have gone, so each shard's header now names its segment's length and placement.
+
+Single runs on a busy machine: 12 nodes with links of 8 MB/s, 300 MB, two killed 35% into a healthy stall of 4.2 s.
+
+| Change | Stall |
+|---|---|
+| As above | 13.5 to 15.3 s |
+| The commit waits for the open repair, and nodes that are owed shards gather none | 15.1 s; one node gathered alone at the end |
+| A read's 5 s no longer include its turn on the link. That was a wrong guess at this tail | 22.8 s, with a failover |
+| The gatherer is drawn among the first eight shards. The first that was left lay on one node for 5 segments of 12 | 15.8 s, with a failover |
+| Three failed puts count as a dead node, and a segment with k shards synced awaits the stand-ins | 11.5 s |
+
+**The goal of 1.5 times is missed.** The writers end after 5.6 s, background work waits for a second, and repair takes five more.
+On 20 nodes a checkpoint of 2 s took 8 s, measured at the first row.
+
+## Small packets
+
+That stall of 30 s was no matter of placement. Ranks whose home was the sick node sent their keys behind a shard that could never end.
+Such a rank now looks for another home, and eight checkpoints took 1.6 to 2.1 s each.
+
+## Slow nodes
+
+The same 12 nodes, one run each: two hung disks 6.6 s, two slow disks 6.5, two slow links 8.0, one slow link 4.8. Only the last meets its goal.
