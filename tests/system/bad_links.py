@@ -25,6 +25,7 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
         configure([*cluster.on_host(host), "/usr/sbin/nft", "-f", "-"],
                   "table ip lossy {\nchain input { type filter hook input priority 0; "
                   f"iifname eth0 {match} drop; }}\n}}\n")
+    cluster.set_archive("damage_upload=1")  # A persisted version is not repaired.
     source = cluster.dir / "block"
     # Keys that wait behind a shard would wait for 30 s, until the node gives that up.
     data, deadline = (content("r", 1, 5000), "20s") if sys.argv[2] == "mtu-shards" else (b"state", "90s")
@@ -36,7 +37,11 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
     for writer in writers:
         writer.finish()
     assert cluster.run("get", "r", 1, keys[-1][-1]).out == data and not cluster.crashes()
-    cluster.run("verify", "r", 1, code=int(sys.argv[2] == "mtu-shards"))  # That node lacks its shards.
+    # Only now can the node get its larger shards.
+    for host in hosts:
+        configure([*cluster.on_host(host), "/usr/sbin/nft", "-f", "-"], "delete table ip lossy\n")
+    cluster.wait_healthy()
+    cluster.run("verify", "r", 1)
     logs = "".join(log.read_text() for log in cluster.dir.glob("logs/node-*.log"))
     assert sys.argv[2] != "pages" or "could not store it" in logs
 print("it is saved")

@@ -35,7 +35,8 @@ def test_a_staged_version_is_read_and_the_node_comes_back(start: Start) -> None:
         check(cluster, "r", 1, SIZE)
         cluster.wait_status("the node to be named", lambda status: not status["healthy"] and (
             f"node {sick} has a disk that has not answered" in str(status["problems"])))
-    cluster.wait_healthy()
+    # Writers avoid it while it counts as slow.
+    cluster.wait_status("it to be well", lambda status: status["healthy"] and not status["problems"])
     before = held_by(cluster, sick)
     with job_of(cluster, "r", 1) as job:
         begin_and_put(job, 2, SIZE)
