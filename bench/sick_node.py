@@ -73,8 +73,8 @@ class Job:
     def seconds(self, step: str, fault: str = "", after_s: float = 0) -> float:
         status = self.cluster.wait_status("no problem", lambda status: not status["problems"])
         leader = status["coordinator"]
-        nodes = [each["node"] for each in sorted(status["nodes"], key=lambda each: each["catalog_member"])]
-        nodes.sort(key=lambda node: (node == leader) != self.args.coordinator)
+        seated = {each["node"]: each["catalog_member"] for each in status["nodes"]}
+        nodes = sorted(seated, key=lambda node: ((node == leader) != self.args.coordinator, seated[node]))
         commands = self.start(step)
         began = time.monotonic()
         time.sleep(after_s)

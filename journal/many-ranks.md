@@ -65,3 +65,13 @@ The process's own clock would not show that, as MPI spins.
 - Starting TLS in `connect` would take 5 ms out of the benchmark's first version, and out of no job's time.
 - **A version of 4 KiB** costs 1.2 ms, of which nearly half is in the kernel. It starts a thread, and passes between three. No function has more than 6%.
 - Asio arms a socket anew after each read, which costs two system calls.
+
+## On real machines
+
+**The questions, written before the run.** One machine cannot hold 8,000 processes and 64 nodes without its cores becoming the limit, so it has left these open:
+
+1. Do these changes, and the shorter commit, bring 8,000 ranks to the floor? If not, is it the nodes' CPU, the writers' or the network?
+2. What do two dead nodes cost there now, and are healthy nodes ever taken for slow?
+3. Can the stand-in for the archive take a tenth of the floor's rate if its disk is out of the way, and does the drain then keep up?
+
+The goals are stated for 64 nodes and 125 hosts of 2 cores, and a smaller cluster would change both the connections of a node and the ranks of a host.

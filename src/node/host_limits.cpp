@@ -19,8 +19,8 @@ constexpr std::size_t threads_per_disk = 8;
 /// For the heaps, the catalog, and the gaps between buffers.
 constexpr std::size_t unplanned_bytes = 768 * MiB;
 
-// The kernel doubles the table of descriptors as it fills. Once a process has threads, each doubling waits for
-// every processor to pass through the scheduler, and no connection or file opens for some 30 ms.
+// The kernel doubles the table of descriptors as it fills. Once a process has threads, each doubling waits
+// for every processor to pass through the scheduler, and no connection or file opens for some 30 ms.
 void widen_descriptor_table() {
   const auto highest = static_cast<int>(std::min(::sysconf(_SC_OPEN_MAX), 65'536L)) - 1;
   const Descriptor passing(::fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, highest));

@@ -24,7 +24,8 @@ namespace {
 
 bool on_bad_disk(int descriptor) {
   std::array<char, PATH_MAX> path{};
-  return readlink(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), path.data(), path.size() - 1) >= 0 &&
+  return readlink(("/proc/self/fd/" + std::to_string(descriptor)).c_str(), path.data(), path.size() - 1) >=
+             0 &&
          std::string_view(path.data()).starts_with(std::getenv("BAD_DISK_FOLDER"));
 }
 

@@ -148,9 +148,13 @@ class HostedCluster(Cluster):
         finally:
             configure(nft, "delete table ip cut\n")
 
+    def ends_of_link(self, node: int) -> list[tuple[list[str], str]]:
+        """For each, the words that run a command there, and its device."""
+        return [([], f"port{node}"), (self.on_host(node), "eth0")]
+
     def cap(self, node: int, rate: float | None, archive_rate: float | None = None) -> None:
         """Limits the node's link each way, and within it the way to the archive, in bytes a second."""
-        for host, device, port in ([], f"port{node}", "sport"), (self.on_host(node), "eth0", "dport"):
+        for (host, device), port in zip(self.ends_of_link(node), ("sport", "dport")):
             def limit(place: str, bytes_per_s: float | None) -> str:
                 shape = f"{bytes_per_s:.0f}bps burst 128k" if bytes_per_s else "100gbit burst 16m"
                 return f"qdisc replace dev {device} {place} tbf rate {shape} latency 50ms\n"
@@ -172,7 +176,7 @@ class HostedCluster(Cluster):
 
     def uncap(self, node: int) -> None:
         """Gives the node the others' link again."""
-        for host, device in ([], f"port{node}"), (self.on_host(node), "eth0"):
+        for host, device in self.ends_of_link(node):
             configure([*host, "/usr/sbin/tc", "-batch", "-"], f"qdisc delete dev {device} root\n")
         if self.link_rate:
             self.cap(node, self.link_rate)
