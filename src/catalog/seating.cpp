@@ -13,8 +13,8 @@ void fill(Nodes& seats, std::size_t size, const std::vector<NodeId>& from) {
   }
 }
 
-/// Takes each seat from a domain that has the fewest so far, then from such a fifth of the nodes, and otherwise
-/// in the order given. Where racks are not named, nodes with near numbers are likely to share one.
+/// Takes each seat from a domain that has the fewest so far, then from such a fifth of the nodes, and
+/// otherwise in the order given. Where racks are not named, nodes with near numbers are likely to share one.
 Nodes spread(std::vector<NodeId> candidates, const Membership& members) {
   const Domains domains = domains_of(members);
   const std::vector<NodeId> active = active_nodes(members);
@@ -26,8 +26,9 @@ Nodes spread(std::vector<NodeId> candidates, const Membership& members) {
   std::map<std::size_t, std::size_t> in_fifth;
   std::map<std::uint32_t, std::size_t> taken;
   while (seats.size() < most_seats && !candidates.empty()) {
-    const auto best =
-        std::ranges::min_element(candidates, {}, [&](NodeId node) { return std::pair(taken[domains.of(node)], in_fifth[fifth_of(node)]); });
+    const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
+      return std::pair(taken[domains.of(node)], in_fifth[fifth_of(node)]);
+    });
     ++taken[domains.of(*best)];
     ++in_fifth[fifth_of(*best)];
     seats.insert(*best);
