@@ -1,7 +1,7 @@
 # Two costs that grow until they fail (open)
 
 - **Found by:** a reading of the project's own record, as K46 and K47.
-- **Fix:** None has been tried. Each has a script in tests/known_bugs that shows the growth at a small scale.
+- **Fix:** The first [is fixed](../commit-steps.md). The second has a script in tests/known_bugs that shows the growth at a small scale.
 
 | Script | What it showed | Cause | What it leaves out |
 |---|---|---|---|

@@ -1,0 +1,59 @@
+# A commit's steps in a row, and the coordinator's work for each rank
+
+**Problem.** A version of 8 KiB took 17 to 72 ms, and the commit of 8,000 ranks on 64 nodes 0.4 to 0.6 s. Neither is bound by
+bytes. All times here are from a machine with a load average of 25 to 60.
+
+## The extra 40 ms
+
+The guess was a timer or a delayed acknowledgement, and at first it did not reproduce at all. Those nodes had inherited a
+descriptor with a high number, and so a table of 256. Started with a table of 64, they showed it: 47, 40, 60 and 41 ms among versions of
+about 27, while their tables grew. The kernel doubles the table as it fills, and in a process with threads each doubling took
+16 to 36 ms in a separate trial. Each of 16 nodes passes 64 and 128 in a different version. A node now widens its table to 65,536 before
+it starts a thread. A rank that passes 64 descriptors still pays once.
+
+## Steps
+
+`bench/steps.py` delays every packet, and then every sync, on 8 nodes. These count from the last rank's finish, and include
+the time of the work itself, at 100 ms a step. Each is one run.
+
+| Ranks, keys | Round trips before | After | Syncs before | After |
+|---|---|---|---|---|
+| 8, 128 | 7.6 | 5.1 | 2.4 | 2.3 |
+| 8, 8,000 | 7.3 | 7.1 to 7.4 | 2.9 | 2.3 to 2.6 |
+| 32, 40,000 | 15.6 | 9.6 | 5.0 | 4.0 |
+| The same, in a cluster's first commit | 25.1 | 11.6 | 5.3 | 4.0 |
+
+What each change saves is counted from the code. They were measured only together.
+
+| Change | Saves |
+|---|---|
+| A receipt of up to 4 KiB, and 256 KiB for all ranks, carries its keys to the coordinator | 2 round trips |
+| A merged list of up to 64 KiB comes in the reply to its merge | 1 round trip, which the second row does not show |
+| A range tells the leader its links before its pages are stored, so the root is stored beside them | 1 round trip and a sync |
+| A new file and its folder are synced side by side | A sync for shards, and one where the index starts a file |
+| A node keeps one group for its pages, and connects to all nodes while a large version is written | Handshakes. A random group had needed new ones in later commits too |
+
+Each home answers a call of every range. So there are at most as many ranges as the square root of a 64th of the entries, where
+those calls take as long as a range. The 64 is an estimate.
+
+A tiny version still has 8 round trips, where 4 would do. Two changes were not built. A root in the commit record changes
+every reader and the archive's format, for a round trip and a sync. Opening the next version ahead saves as much, but
+a reserved transaction would have to be known to recovery and to the order of IDs.
+
+## The coordinator
+
+CPU seconds for 100,000 writers on 512 nodes, from `scale_bench protocol`, which counts decoding too. The first three rows ran under a profiler.
+
+| | Begin | Failover | Finish |
+|---|---|---|---|
+| Before | 0.99 | 0.69 | 0.55 |
+| Parties fetched ahead, verdicts encoded once, a crowd admitted once in a tick | 0.50 | 0.38 | 0.37 |
+| The choice of nodes kept from step to step; flat sets of ranks | 0.32 | 0.38 | 0.32 |
+| Fewer copies in encoding; reports read in slices | 0.31 | 0.32 | 0.34 |
+
+A later run on an otherwise idle virtual machine gave 0.39, 0.51 and 0.35. The goal of 0.2 is missed. A second of mere writing takes 0.15, and the rest is spread over allocation, page faults and encoding. The
+next step would be one verdict for each home, and reports that say only what has changed. Admitting by ticks costs a version of 16,384
+ranks or more up to 25 ms.
+
+Homes wait 2 s for a word, so what matters to them is the longest step. A new coordinator now reads 32,768 reports in a step, and
+decides and answers nothing until it has read all. With 400,000 writers the longest step of a failover took 0.27 s, and that of the commit 0.47 s.
