@@ -21,7 +21,8 @@ constexpr std::size_t most_listed_per_step = 4096;
 Coordinator::Coordinator(const Settings& settings, Ledger ledger)
     : state_(settings, std::move(ledger)),
       versions_(state_),
-      admission_(state_, versions_),
+      admission_(state_, versions_,
+                 [this](const Record& heir) { return repair_.doubted_bases(heir).empty(); }),
       drain_(state_),
       repair_(state_) {}
 

@@ -3,9 +3,11 @@
 from pathlib import Path
 from typing import Any
 
+import pytest
+
 from faults.client import Job
 from faults.cluster import Cluster, wait_for
-from support import KiB, MiB, Start, commit, digests, drain_held, file_sizes, job_of, succeed
+from support import KiB, MiB, Start, commit, digests, drain_held, file_sizes, job_of, members, succeed
 from test_lost_base import replace_three_disks_in_turn
 
 
@@ -48,3 +50,17 @@ def test_what_is_referred_to_is_repaired_before_it_has_drained(cluster: Cluster)
         assert reused == 2 * MiB and digests(cluster, "r", 3) == sent
     cluster.run("persist", "r", 3)
     cluster.run("verify", "r", 3)
+
+
+@pytest.mark.parametrize("come_back", [False, True])
+def test_a_job_goes_on_saving_while_its_last_version_cannot_be_read(start: Start, come_back: bool) -> None:
+    cluster = start("--nodes", 8)
+    with drain_held(cluster), job_of(cluster, "r", 2) as job:
+        save(job, 1)
+        cluster.wipe(*sorted(set(range(8)) - set(members(cluster)))[:3])
+        if come_back:
+            cluster.up()
+        cluster.wait_status("the losses", lambda now: any(
+            version["spare_nodes"] == 0 or version["trouble"] for version in now["reduced_protection"]))
+        sent, reused = save(job, 2)
+        assert reused == 0 and digests(cluster, "r", 2) == sent

@@ -71,7 +71,8 @@ Status check_purpose(const Ledger& ledger, const OpenVersions& versions, const R
 
 }  // namespace
 
-Admission::Admission(CoordinatorState& state, OpenVersions& versions) : state_(state), versions_(versions) {
+Admission::Admission(CoordinatorState& state, OpenVersions& versions, BaseCheck bases_are_safe)
+    : state_(state), versions_(versions), bases_are_safe_(std::move(bases_are_safe)) {
   for (const auto& [name, run] : state.ledger.runs()) {
     if (run.record.held) held_.insert(name);
     if (run.record.held || !run.open.empty()) inherited_.insert(name);
@@ -143,7 +144,7 @@ void Admission::consider(Party& party) {
   if (const auto old = open.find(writing.version); old != open.end()) {
     versions_.abort(old->second, Errc::aborted, fmt::format("attempt {} replaced it", writing.attempt));
   }
-  const TxnId txn = versions_.open(report);
+  const TxnId txn = versions_.open(report, bases_are_safe_);
   if (unfit.ok()) return versions_.update(party, txn);
   // A mark can be taken back before the other ranks come, so the refusal is recorded for them.
   versions_.abort(txn, unfit.code, unfit.message + ", and use a higher attempt");

@@ -7,7 +7,7 @@ namespace cairn::commit {
 
 class Admission {
  public:
-  Admission(CoordinatorState& state, OpenVersions& versions);
+  Admission(CoordinatorState& state, OpenVersions& versions, BaseCheck bases_are_safe);
 
   /// Acts on a party's newest report.
   void consider(Party& party);
@@ -43,6 +43,7 @@ class Admission {
 
   CoordinatorState& state_;
   OpenVersions& versions_;
+  const BaseCheck bases_are_safe_;
   std::set<PartyId> waiting_;
   std::set<std::string> inherited_;  ///< Runs whose owner may have had processes before this term.
   std::set<std::string> held_;       ///< See RunRecord.

@@ -99,7 +99,7 @@ OpenVersions::OpenVersions(CoordinatorState& state) : state_(state) {
   }
 }
 
-TxnId OpenVersions::open(const Report& report) {
+TxnId OpenVersions::open(const Report& report, const BaseCheck& bases_are_safe) {
   const Writing& writing = *report.writing;
   Record record{.run = report.run,
                 .version = writing.version,
@@ -112,7 +112,10 @@ TxnId OpenVersions::open(const Report& report) {
                 .origin = report.origin};
   if (const auto base = writing.options.base)
     record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
-  if (writing.options.reuse > 0) record.base = choose_lender(state_.ledger, report);
+  if (writing.options.reuse > 0) {
+    record.base = choose_lender(state_.ledger, report);
+    if (!bases_are_safe(record)) record.base.reset();
+  }
   choose_parent(state_.ledger, report, record);
   do {
     record.txn = make_txn(state_.settings.incarnation, state_.random());

@@ -7,6 +7,9 @@
 
 namespace cairn::commit {
 
+/// Whether a version could commit without waiting for a repair of its bases.
+using BaseCheck = std::function<bool(const Record&)>;
+
 struct OpenVersion {
   explicit OpenVersion(const Record& opened) : record(opened), ranks(opened.ranks) {}
 
@@ -83,7 +86,7 @@ class OpenVersions {
   const std::map<TxnId, OpenVersion>& all() const { return versions_; }
 
   /// Writes the open record for a party's version.
-  TxnId open(const Report& report);
+  TxnId open(const Report& report, const BaseCheck& bases_are_safe);
   /// Takes in the newest report of a party to an open version.
   void update(Party& party, TxnId txn);
   /// The party's home is out of touch.
