@@ -83,9 +83,9 @@ void Job::note_opening(const std::string& name) {
   signs.opened_name = name;
 }
 
-void Job::note_sync() {
-  last_commit.wait();
-  signs.synced |= draft->has_changes();
+// Once it goes on, the program may delete a checkpoint of real files, which no version holds.
+bool Job::waits_for_commit() const {
+  return !has_spool || signs.synced || (!committed.last() && !old_real_files.empty());
 }
 
 void Job::publish_sizes() const {

@@ -46,8 +46,8 @@ struct Job {
 
   void note_end();
   void note_opening(const std::string& name);
-  /// A sync is for the checkpoint that is being written, or else for the last.
-  void note_sync();
+  /// If any rank does, the checkpoint is not committed in the background.
+  bool waits_for_commit() const;
   /// Gives the stubs the sizes that this rank's writes have reached.
   void publish_sizes() const;
   void start_draft();

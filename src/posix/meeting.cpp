@@ -59,7 +59,7 @@ void meet(Job& job) {
                                     job.draft->has_news(),
                                     job.committed.has_read_start(),
                                     job.me.rank == 0 && Clock::now() >= job.next_look,
-                                    job.signs.synced || !job.has_spool};
+                                    job.waits_for_commit()};
   job.mpi.keep_largest(facts);
   const auto [ended, opened, opened_after_end, has_changes, is_writing, has_news, has_read, looks, waits] =
       facts;

@@ -116,6 +116,7 @@ void OpenFile::begin_writing() {
 Changes& OpenFile::change(bool empties) {
   Changes& file = changes();
   begin_writing();
+  job_.signs.synced |= (flags_ & O_DSYNC) != 0;
   if (!file.pin) {
     if (const CommittedFile* old = committed()) {
       const bool overwrites = !empties && old->size > 0;
@@ -130,7 +131,6 @@ Changes& OpenFile::change(bool empties) {
         fail_errno("touch the stub of " + quote(name_));
     }
     file.changed = true;
-    if ((flags_ & O_DSYNC) != 0) job_.note_sync();
     file.pin = open_file(fmt::format("/proc/self/fd/{}", stub_.get()), O_PATH);
     if (job_.settings.end == End::close) check_one_file(job_, file);
   }
@@ -242,6 +242,13 @@ int OpenFile::extend(off_t offset, off_t length) {
   if (std::cmp_less_equal(end, size())) return 0;
   job_.draft->write(change(false), end - 1, one_zero, job_.epoch, 1);
   grow_to(end);
+  return 0;
+}
+
+int OpenFile::sync() {
+  job_.unshared.post();
+  job_.last_commit.wait();
+  job_.signs.synced |= committed() == nullptr;
   return 0;
 }
 

@@ -41,6 +41,8 @@ class OpenFile {
   int truncate(off_t size);
   /// As posix_fallocate, but it sets errno.
   int extend(off_t offset, off_t length);
+  /// Waits for the commit of the file's checkpoint, or has the job do so at that one's end.
+  int sync();
 
   void publish_size();
   /// When its last descriptor is closed.

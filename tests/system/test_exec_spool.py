@@ -69,7 +69,7 @@ def test_what_needs_the_last_checkpoint_waits_for_it(sites: Sites) -> None:
 
 
 def test_a_program_that_ends_itself_keeps_its_last_checkpoint(sites: Sites) -> None:
-    for case in "MPI_Abort", "exit", "_exit", "quick_exit", "refusal", "sync":
+    for case in "MPI_Abort", "exit", "_exit", "capital_Exit", "quick_exit", "refusal", "sync":
         run_case(site := sites(f"then_{case}"), hold_the_commit, False)
         assert site.saved() == [1, 2] and site.files(2) == SECOND, case
 
@@ -84,16 +84,27 @@ def test_a_checkpoint_that_grows_during_its_commit_is_unfit(sites: Sites) -> Non
     assert site.saved() == [1, 2] and site.cluster.run("newest", site.run, "--fit").text == "1\n"
 
 
-def test_a_checkpoint_that_was_synced_is_waited_for(sites: Sites) -> None:
-    def hold(site: Site) -> None:
-        rank = await_point(site, "written")
-        with site.cluster.paused(*NODES):
-            (site.folder / "ended.passed").touch()
-            (site.folder / "written.passed").touch()
-            wait_for("the rank to wait", lambda: waits_or_is_gone(rank), period_s=0.01)
+def hold_the_end(site: Site) -> None:
+    """No node answers until the rank waits at its checkpoint's end, or has gone past it and died."""
+    rank = await_point(site, "written")
+    with site.cluster.paused(*NODES):
+        (site.folder / "ended.passed").touch()
+        (site.folder / "written.passed").touch()
+        wait_for("the rank to wait", lambda: waits_or_is_gone(rank), period_s=0.01)
 
-    run_case(site := sites("synced_then_kill"), hold, False)
-    assert site.saved() == [1, 2] and site.files(2) == SECOND
+
+def test_a_checkpoint_that_was_synced_is_waited_for(sites: Sites) -> None:
+    for case in "synced_then_kill", "O_SYNC", "O_SYNC_later", "RWF_SYNC", "synced_by_another":
+        run_case(site := sites(case), hold_the_end, False)
+        assert site.saved() == [1, 2] and site.files(2) == SECOND, case
+
+
+def test_a_real_checkpoint_is_not_deleted_before_there_is_a_version(sites: Sites) -> None:
+    site = sites("after_real_files")
+    (site.folder / "chk.1").write_text("first")
+    run_case(site, hold_the_end, False)
+    assert "chk.1" not in site.left()
+    assert site.saved() == [1] and site.files(1) == SECOND
 
 
 def test_a_commit_that_fails_in_the_background_stops_the_job(sites: Sites) -> None:
@@ -113,3 +124,4 @@ def test_a_commit_that_fails_in_the_background_stops_the_job(sites: Sites) -> No
         output = run_case(site := sites(f"then_{case}"), abort, False)
         assert f"{call}: the last checkpoint's commit has failed in the background" in output, output
         assert site.saved() == [1]
+    assert "nobody waited for the commit of version 2" in run_case(sites("then_exit_0"), abort, False)

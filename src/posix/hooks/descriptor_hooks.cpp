@@ -25,10 +25,7 @@ int on_stub(const char* name, int descriptor, const Call& call) {
 }
 
 int sync_file(const char* name, int descriptor) {
-  with_job(name, [](Job& job) {
-    job.unshared.post();
-    job.note_sync();
-  });
+  if (with_file(name, descriptor, [](OpenFile& file) { return file.sync(); }) != 0) return -1;
   return on_stub(name, descriptor, [](int stub) { return stub < 0 ? -1 : 0; });
 }
 

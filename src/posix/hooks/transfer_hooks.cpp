@@ -104,6 +104,9 @@ AT_OFFSET(write, Way::out, 64)
   HOOK(ssize_t, name, int fd, const iovec* parts, int count, off_t at, int flags) {             \
     if (!is_checkpoint_descriptor(fd)) return REAL(name)(fd, parts, count, at, flags);          \
     if ((flags & RWF_APPEND) != 0) return refuse_call(#name, fd, "open it with O_APPEND");      \
+    if ((flags & (RWF_SYNC | RWF_DSYNC)) != 0 &&                                                \
+        with_file(#name, fd, [](OpenFile& file) { return file.sync(); }) != 0)                  \
+      return -1;                                                                                \
     return transfer(#name, way, fd, parts, count, at == -1 ? std::nullopt : std::optional(at)); \
   }
 WITH_FLAGS(preadv2, Way::in)

@@ -47,8 +47,12 @@ def write_next() -> None:
     end()
 
 
-def sync_and_die() -> None:
+def sync_second() -> None:
     os.fsync(os.open("chk.2", os.O_RDONLY))
+
+
+def sync_and_die() -> None:
+    sync_second()
     os.kill(os.getpid(), signal.SIGKILL)
 
 
@@ -62,6 +66,7 @@ BY_ALL: dict[str, Callable[[], object]] = {
 BY_ONE: dict[str, Callable[[], object]] = {
     "MPI_Abort": partial(WORLD.Abort, 9), "exit": partial(LIBC.exit, 9), "_exit": partial(os._exit, 9),
     "quick_exit": partial(LIBC.quick_exit, 9), "refusal": lambda: os.lockf(create("chk.2"), os.F_LOCK, 0),
+    "capital_Exit": partial(LIBC._Exit, 9), "exit_0": partial(LIBC.exit, 0),
     "sync": sync_and_die, "append": lambda: open("chk.2", "ab", buffering=0).write(b"more"),
     "kill": lambda: os.kill(os.getpid(), signal.SIGKILL)}
 for name, work in (BY_ALL | {name: partial(in_one_rank, work) for name, work in BY_ONE.items()}).items():
@@ -71,3 +76,31 @@ for name, work in (BY_ALL | {name: partial(in_one_rank, work) for name, work in 
 @case
 def synced_then_kill() -> None:
     after_two_checkpoints(BY_ONE["kill"], MPI.File.Sync)
+
+
+def write_alone_then_die(flags: int = 0, write_flags: int = 0, before: Callable[[], object] = int,
+                         other_rank: Callable[[], object] = int, saves_first: bool = True) -> None:
+    """Rank 1 writes the second checkpoint, and deletes the first."""
+    if saves_first:
+        save("chk.1", "first")
+    if WORLD.rank == 1:
+        before()
+        file = os.open("chk.2", os.O_CREAT | os.O_WRONLY | flags, 0o644)
+        os.pwritev(file, [bytes(LARGE), b"\1" * LARGE], 0, write_flags)
+        os.close(file)
+    WORLD.Barrier()
+    if WORLD.rank == 0:
+        other_rank()
+    reach("written")
+    end()
+    if WORLD.rank == 1:
+        os.remove("chk.1")
+    in_one_rank(BY_ONE["kill"])
+
+
+CASES.update(
+    O_SYNC=partial(write_alone_then_die, os.O_SYNC),
+    O_SYNC_later=partial(write_alone_then_die, os.O_SYNC, before=lambda: os.close(create("chk.2"))),
+    RWF_SYNC=partial(write_alone_then_die, write_flags=os.RWF_SYNC),
+    synced_by_another=partial(write_alone_then_die, other_rank=sync_second),
+    after_real_files=partial(write_alone_then_die, saves_first=False))
