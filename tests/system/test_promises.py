@@ -4,7 +4,7 @@ import pytest
 from faults.cluster import Cluster
 from support import (ABORTED, FULL, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, Start, begin_and_put, check,
                      commit, digests, drain_held, fail, fill, info, job_of, newest, put, put_cold,
-                     start_put, start_rank, succeed, wait_state)
+                     shard_files, start_put, start_rank, succeed, wait_state)
 
 
 @pytest.fixture
@@ -50,17 +50,16 @@ def test_p2_reads_see_neither_an_open_nor_an_aborted_version(tight: Cluster) -> 
     assert digests(tight, "r", 1) == first
 
 
-def test_p2_an_open_version_that_loses_three_disks_in_turn_is_aborted(tight: Cluster) -> None:
+def test_p2_an_open_version_that_loses_three_nodes_shards_at_once_is_aborted(tight: Cluster) -> None:
     with job_of(tight, "r", 1) as job:
         begin_and_put(job, 1)
         begin_and_put(job, 2, LARGE // 2)
         succeed(job.step("finish", version=2))
         wait_state(tight, "r", 2, "finished")
-        for node in range(3):
-            tight.wipe(node)
-            tight.up()
-            tight.wait_status("all but the open versions to be whole",
-                              lambda status: status["healthy"] or status["problems"][0].endswith(" repair"))
+        tight.kill(0, 1, 2)
+        for file in [file for node in range(3) for file in shard_files(tight, node)]:
+            file.unlink()
+        tight.up()
         succeed(job.step("abort", version=1))
         [message] = fail(job.step("wait", version=2), "aborted")
         assert "while it was open; write it again" in message
