@@ -41,3 +41,11 @@ Such a rank now looks for another home, and eight checkpoints took 1.6 to 2.1 s 
 ## Slow nodes
 
 The same 12 nodes, one run each: two hung disks 6.6 s, two slow disks 6.5, two slow links 8.0, one slow link 4.8. Only the last meets its goal.
+
+## Left open
+
+- **Second slots can fill their nodes.** Their shards stay after the slots have gone back. `tools.faults run --faults 8 --kinds kill-two wipe restart-all` has five
+  nodes of 16 MiB and an archive that rejects uploads. In four runs of four, both stand-ins filled up, and the cluster did not become healthy. Keeping such shards
+  out of the nodes' reserve, in the last run, did not help and was dropped. A former holder would have to delete single shards.
+- On 32 nodes of 4 MB/s, with the coordinator one of the two, 500 MB took 12.6 s, where the links need 4.7.
+- The rate of repair is unchanged, and still under its goal.
