@@ -157,6 +157,15 @@ def reads(options: argparse.Namespace, data: str) -> Figures:
                 "p99_ms": 1e3 * busy["read_s"]["during_checkpoint"]["p99"]}
 
 
+def cells(options: argparse.Namespace) -> Figures:
+    """As `reads`, with TLS and enough readers for a p99, and with what they cost the stall."""
+    with local_cluster(options, tls="always") as cluster, cluster.drain_held():
+        job = cluster.bench("--data", options.data, "--no-archive", "--no-read-back", "--no-restart",
+                            "--read-time", "100ms", "--readers", 8)
+    during = job["read_s"]["during_checkpoint"]
+    return {"stall_s": job["stall_s"]["median"], "p50_ms": 1e3 * during["p50"], "p99_ms": 1e3 * during["p99"]}
+
+
 def memory(options: argparse.Namespace) -> Figures:
     """The whole job on 6 nodes with 128 MiB each, at one size and at ten times that."""
     figures = {}
@@ -208,6 +217,7 @@ PARTS: dict[str, Callable[[argparse.Namespace], Figures]] = {
     "drain": drain,
     "read-random": lambda options: reads(options, "random"),
     "read-field": lambda options: reads(options, "field"),
+    "cells": cells,
     "memory": memory,
     "library-ms": library,
     "commands-ms": commands,
@@ -222,6 +232,7 @@ def main() -> None:
     parser.add_argument("--nodes", type=int, default=16)
     parser.add_argument("--ranks", type=int, default=32)
     parser.add_argument("--bytes", type=int, default=2 << 30, help="in one version")
+    parser.add_argument("--data", default="field", help="for the part `cells`, as `cairn bench` takes it")
     options = parser.parse_args()
     if unknown := set(options.parts) - set(PARTS):
         parser.error(f"there is no part {unknown.pop()}")

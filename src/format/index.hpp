@@ -75,6 +75,8 @@ class IndexReader {
   std::optional<std::string> find(std::string_view key) const;
   /// The same, with no descent for a key within the finger's leaf. The value lasts until the finger moves.
   std::optional<std::string_view> find(std::string_view key, Finger& finger) const;
+  /// Hints at the pages below the root, unless there are more than `most_pages`.
+  void expect_lookups(std::size_t most_pages) const;
   /// The entries with `from` <= key < `to`, reading only pages that can hold some. An empty `to` has no
   /// end. The reader must outlive the cursor.
   std::unique_ptr<Cursor> scan(std::string from, std::string to) const;

@@ -177,6 +177,18 @@ std::optional<std::string_view> IndexReader::find(std::string_view key, Finger& 
   return visit.at.value();
 }
 
+void IndexReader::expect_lookups(std::size_t most_pages) const {
+  const auto root = source_(root_);
+  if (!hint_ || root->height() == 0) return;
+  std::vector<FrameRef> pages;
+  Page::Position at = root->floor(root->first_key());
+  do {
+    if (pages.size() == most_pages) return;
+    pages.push_back(decode_child(at.value()).page);
+  } while (at.next());
+  std::ranges::for_each(pages, hint_);
+}
+
 std::unique_ptr<Cursor> IndexReader::scan(std::string from, std::string to) const {
   return std::make_unique<ScanCursor>(source_, hint_, root_, std::move(from), std::move(to));
 }

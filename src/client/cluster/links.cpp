@@ -26,6 +26,14 @@ std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   return link;
 }
 
+void Links::dial_ahead() {
+  constexpr int at_once = 4;
+  for (int left = at_once; left > 0 && next_dialled_ < size(); --left) {
+    if (const NodeId node = next_dialled_++; node < size() && prompt(node))
+      channel(node, Lane::small)->open();
+  }
+}
+
 std::shared_ptr<net::Channel> Links::connect(NodeId node, net::ChannelHooks hooks) {
   return network_.connect(address(node), hooks_for(node, std::move(hooks)));
 }

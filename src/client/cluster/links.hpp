@@ -41,6 +41,8 @@ class Links {
   /// These throw Unavailable for a node that is not yet known here.
   Address address(NodeId node) const { return book_.at(node).address; }
   std::shared_ptr<net::Channel> channel(NodeId node, Lane lane);
+  /// Opens the small lanes of a few more nodes, so that their first calls need not wait for a handshake.
+  void dial_ahead();
   /// A channel that is the caller's alone.
   std::shared_ptr<net::Channel> connect(NodeId node, net::ChannelHooks hooks);
   /// A node that refuses a handshake may be the one with the wrong configuration, or a stranger on its port,
@@ -150,6 +152,7 @@ class Links {
   const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(net::Window::Shape{
       net::tuning::least_inflow_bytes, net::tuning::inflow_burst_bytes, net::tuning::inflow_lull});
   std::atomic_flag polling_;
+  std::atomic<NodeId> next_dialled_ = 0;
   ReplyTimes bulk_replies_;
   mutable std::mutex mutex_;
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;

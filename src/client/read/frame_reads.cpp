@@ -183,6 +183,7 @@ void FrameReads::run() {
     outstanding -= range.frames.length;
     pending.pop_front();
   }
+  if (small && !wants_.empty() && setup_.after_small) setup_.after_small();
   // The next rank then gets pages that the host has in use, which cost far less in a virtual machine.
   if (turn && turn->had_to_wait()) Buffer::release_spare_memory();
 }

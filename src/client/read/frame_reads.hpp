@@ -22,6 +22,7 @@ class FrameReads {
     Staging staging = Staging::if_large;
     std::size_t window_bytes = 0;         ///< About this much is outstanding at most.
     std::function<HostTurn()> take_turn;  ///< If set, a large fill waits for it.
+    std::function<void()> after_small;    ///< If set, it follows each small read that had to fetch.
   };
   using Sink = std::function<void(const void*, std::size_t)>;
 

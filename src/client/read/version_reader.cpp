@@ -126,6 +126,19 @@ void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& 
       });
 }
 
+// A few small reads are usually followed by many, all over the version. A restart's ranks are too many to
+// open connections that they may not need.
+void VersionReader::note_small_read() {
+  constexpr std::uint64_t few = 3;
+  constexpr std::size_t pages_per_read = 3;  // Bounds what is fetched in vain.
+  constexpr std::size_t most_pages = 24;
+  if (restart_ || context_->session.archive) return;
+  const std::uint64_t count = ++small_reads_;
+  if (count < few) return;
+  if (count * pages_per_read <= most_pages) index_.expect_lookups(count * pages_per_read);
+  context_->session.links.dial_ahead();
+}
+
 FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
   check_process();
   const auto take_turn = [this] {
@@ -134,7 +147,7 @@ FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
   return FrameReads({segments_, context_->frames, context_->crew,
                      restart_ ? FrameReads::Staging::always : staging,
                      std::min(context_->options.memory_bytes / 3, 32 * MiB),
-                     restart_ ? std::function(take_turn) : nullptr});
+                     restart_ ? std::function(take_turn) : nullptr, [this] { note_small_read(); }});
 }
 
 template <class Request>

@@ -35,6 +35,7 @@ class VersionReader {
   FrameReads new_reads(FrameReads::Staging staging = FrameReads::Staging::if_large);
 
  private:
+  void note_small_read();
   format::BlockEntry block(std::string_view key, format::IndexReader::Finger& finger) const;
   void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
                    std::uint64_t size) const;
@@ -54,6 +55,7 @@ class VersionReader {
   const bool restart_;
   SegmentReader segments_;
   const format::IndexReader index_;
+  std::atomic<std::uint64_t> small_reads_ = 0;
 };
 
 }  // namespace cairn::client

@@ -1,5 +1,7 @@
 #include "node/common/resources.hpp"
 
+#include "node/common/neighbours.hpp"
+
 namespace cairn::node {
 namespace {
 
@@ -27,7 +29,8 @@ Resources::Resources(const ClusterConfig& cluster, NodeId node)
     : config(cluster),
       self(node),
       archive(archive::open(config.archive)),
-      store(shard_folders(own()), own().capacity_bytes, config.scrub_bytes_per_s),
+      store(shard_folders(own()), own().capacity_bytes, config.scrub_bytes_per_s,
+            nodes_on_host(config, self)),
       session(config.for_nodes(), 2) {}
 
 }  // namespace cairn::node

@@ -38,7 +38,8 @@ class Fetch : public testing::Test {
       net::Router router;
       router.on_call<protocol::ReadShard>(
           [this, node](const auto& request, auto call) { serve(node, request, std::move(call.reply)); });
-      const net::ServerHooks hooks{.on_message = std::bind_front(&net::Router::route, router)};
+      const net::ServerHooks hooks{.on_message = std::bind_front(&net::Router::route, router),
+                                   .admit = [this, node](CredentialId) { ++connections[node]; }};
       addresses.push_back(net::test::loopback(network.listen(net::test::loopback(0), hooks)));
     }
     return addresses;
@@ -101,6 +102,7 @@ class Fetch : public testing::Test {
   std::vector<Buffer> shards;
   std::array<std::atomic<Reply>, spare + 1> replies{};
   std::array<std::atomic<std::uint32_t>, spare + 1> asked_bytes{};
+  std::array<std::atomic<int>, spare + 1> connections{};
   net::test::Mailbox<Callback<Buffer>> unanswered;
   commit::ClusterMap map{.nodes = std::vector<commit::NodeView>(spare + 1, {.up = true})};
   net::Network network{net::test::secret, 2};
@@ -110,6 +112,16 @@ class Fetch : public testing::Test {
 TEST_F(Fetch, OnlyTheWantedBytesAreAskedFor) {
   EXPECT_TRUE(reads(2 * shard_bytes - 10, 30));
   EXPECT_THAT(take_asked_bytes(), testing::ElementsAre(0, 10, 20, 0, 0, 0, 0));
+}
+
+TEST_F(Fetch, ASmallReadUsesTheConnectionsThatWereDialledAhead) {
+  const auto one_each = [&] {
+    return std::ranges::all_of(connections, [](const auto& count) { return count == 1; });
+  };
+  for (int call = 0; call < 3; ++call) links.dial_ahead();
+  ASSERT_TRUE(net::test::eventually(one_each));
+  EXPECT_TRUE(reads(0, length, Priority::small_read));
+  EXPECT_TRUE(one_each());
 }
 
 TEST_F(Fetch, ASlowNodeIsAskedOnlyIfItIsNeeded) {

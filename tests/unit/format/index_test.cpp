@@ -110,6 +110,21 @@ TEST_F(Index, AWalkHintsAtItsNextLeavesAndALoneLookupAtNone) {
   EXPECT_TRUE(hinted.empty());
 }
 
+TEST_F(Index, OnlyASmallIndexIsReadAheadOfLookups) {
+  const auto hinted_of = [&](std::size_t keys) {
+    std::set<FrameRef> hinted;
+    IndexReader(build(numbered(keys, 1000), SIZE_MAX), memory.source(), [&](const FrameRef& at) {
+      hinted.insert(at);
+    }).expect_lookups(24);
+    return hinted.size();
+  };
+  const std::size_t leaves = hinted_of(500);
+  EXPECT_GT(leaves, 5U);
+  EXPECT_EQ(leaves, memory.pages.size() - 1);
+  EXPECT_EQ(hinted_of(1), 0U);
+  EXPECT_EQ(hinted_of(3000), 0U);
+}
+
 TEST_F(Index, KeepsItsStoredForm) {
   join_index({page(0, {{"ab", "1"}, {"ac", "22"}}), page(0, {{"b", ""}})}, memory.sink());
   EXPECT_EQ(hex(memory.pages[0]),
