@@ -1,0 +1,55 @@
+# A cell read during a checkpoint
+
+The aim was a p99 of 10 ms on one machine with one real disk, where it was 19 to 29, with no longer stall. **It is missed.**
+
+The job is that of `bench/local.py cells`: 32 ranks write four versions of 1.3 GB of the Rayleigh-Taylor boxes to 16 nodes, with TLS, while 8 readers time about 2,000 cells.
+The virtual machine of 32 cores was shared, at a load of 12 to 70 unless stated. Variants ran in turn, and only those in one table compare.
+
+## Where the time went
+
+Timestamps around every read, write and sync of the nodes, and around each cell and index page, showed five causes:
+
+| Cause | Seen |
+|---|---|
+| The throttle learned only from slow writes | A first checkpoint with readers began with up to 43 MB in the device, and a `pread` then took 12 to 18 ms |
+| Its least allowance was never reached, as a shard was written whole | 8.3 MB in the device throughout. A `pread` had a median of 1.7 ms and a p99 of 7 |
+| A reader's first call to each node needs a handshake | 6% of the reads (computed). 20 of the 30 slowest were among a reader's first 16 |
+| Index pages | 7 for every 100 reads, at a median of 2.5 ms |
+| Waiting for a core, presumably: 32 ranks compress on 32 cores | With the disks in memory, a `pread` had a p99 of 0.5 ms, and a cell still of 28 |
+
+The disk's own bound is low: 4 MiB at its 2.5 GB/s are 1.7 ms. So what is left is mostly the last row, which no bound on writes can mend.
+
+## Each change by itself
+
+These are of a trial build that took its settings from the environment, and dialled all nodes at a reader's first read. The stalls of all rows overlap, at 0.4 to 0.7 s.
+
+| | p50, ms | p99, ms |
+|---|---|---|
+| Before | 3.6, 2.9 | 24.0, 20.2 |
+| Dialling ahead | 3.2, 2.6 | 17.9, 18.7 |
+| A low allowance from the first reader on | 3.0, 2.8 | 19.5, 15.3 |
+| Both | 2.8, 2.7 | 16.5, 14.7 |
+
+| Both, and | p50, ms | p99, ms | |
+|---|---|---|---|
+| Nothing more | 2.8, 2.9, 4.4 | 21.1, 23.7, 58.1 | |
+| **Writes in turns of 256 KiB** | 2.1, 2.3, 2.4 | 14.1, 14.8, 16.9 | Kept |
+| In turns of 128 KiB | 1.6, 1.9, 1.7 | 14.9, 13.2, 13.5 | Twice the calls, for little |
+| Six writes at a time on the device, by `flock` | 1.4, 4.1, 1.6 | 13.3, 44.8, 13.9 | A paused node would hold up its neighbours. One version stalled for 6 s |
+| Turns of 256 KiB, and time slices of 200 µs for the threads of the network and the store | 2.0, 2.8, 2.5 | 12.1, 12.2, 15.8 | Six more runs, on the nodes or the clients alone, showed no gain |
+
+## The choice
+
+The nodes of a host divide the usual 4 MiB when the first reader comes, and cut a longer write into turns. They share no state, so none can block another.
+A node that turns out to have a fast disk of its own regains its allowance within 60 writes. One that is alone on its host is as before: on a device
+with a long delay, turns would halve its rate.
+
+From its third small read of a version, a reader opens four more connections after each. It also fetches the pages below the index's root, if they are at most 24, and
+at most three for each read so far. That was not timed by itself, and does nothing for a larger index. A restart does neither, as its ranks are many.
+
+Nothing here has run on many machines, where the p99 was 0.57 s. There, 8 readers pay for 512 handshakes, but their share of that time is not known.
+
+## Wrong guesses
+
+- That a bound for each device would be enough. An exact one, the `flock`, halved the median and left the p99 at 13 ms.
+- That slices of 10 or 20 ms for the ranks' threads would let the readers pass. The p99 was 11 to 15 ms, and 12 to 17 without.
