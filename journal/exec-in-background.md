@@ -5,7 +5,7 @@ to be saved when its last call returns. So each thing that it may do on that bel
 
 | It may | Harm | Answer |
 |---|---|---|
-| Delete the checkpoint before | None. It deletes stubs, and no rule prunes the newest committed version | Nothing to do |
+| Delete the checkpoint before | None. It deletes stubs, and no rule prunes the newest committed version | Nothing to do, but see below |
 | Write the next | Two on the spool, and a failure that nobody sees | Its `begin` waits, and fails if the last did |
 | Read it back | The version is not there yet | The read waits |
 | End, often by `MPI_Abort` or `exit` in one rank, after a last checkpoint | The launcher kills the other ranks while they send | Every way out waits. The commit is of all ranks, so one rank's wait covers the others |
@@ -24,3 +24,14 @@ to be saved when its last call returns. So each thing that it may do on that bel
 
 The ranks agree on the choice in the meeting's allreduce, as only some may have a spool or have synced. The wait in `MPI_Abort` and `_exit` takes no lock on the job: another
 thread may hold that in a meeting which will never end.
+
+## An independent check
+
+A tester (a model) held the commit, and had the program go on and die.
+
+| The program | Was left with | Now |
+|---|---|---|
+| Starts from a checkpoint of real files, writes its first under Cairn, and deletes the real one | **Nothing** | A job's first commit blocks if real files matched. A wait in `unlink` would miss a child's `rm` |
+| Opens a new file again with `O_SYNC`, writes with `RWF_SYNC`, or syncs in a rank that wrote nothing | The checkpoint before | A sync goes by the file, not by what the rank has changed |
+
+A first open with `O_SYNC` and `_Exit` did wait, and `exit(0)` after a failed commit did fail the job. `sync`, `syncfs`, `aio_fsync` and `execve` are not hooked, so they do not wait.

@@ -156,3 +156,6 @@ core uses the fast codec. Before, waits for crowded nodes bought effort that cro
 encoding about a sixth slower. At 64 KiB the waves still lose 2 to 4%, and a cell fetches 39 to 51 kB. That breaks the limit of 2%, and the stall comes first. `codec_bench` prints these.
 
 On one busy machine with four nodes, a cell of Rayleigh-Taylor took 0.75, 0.70 and 1.5 ms at the median with the efforts `fast`, `auto` and `best`, and 6.6, 5.0 and 5.7 ms at p99, in one run of 1,500 reads each.
+
+**The format's page.** A tester (a model) wrote a decoder from the page alone, and it failed on all 14 samples, at the second variable. The page gave a variable's first cell no taps, but the code
+predicts it by the value before. With that one change, all have the right checksum. They use every operation, kind of row and escape, but no guide into a row that is a copy.

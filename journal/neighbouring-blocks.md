@@ -26,3 +26,11 @@ Bases and pruning needed no change, since they keep whole segments.
 
 Ghost cells were one flat row, which the codec could not relate, and are 44% of Rayleigh-Taylor. Their ratio is 1.45 in narrow frames, 1.80 as a row for each component, and 2.12 as
 three boxes, each with the two ends of one axis. The adapter now writes those. The valid cells have 2.15.
+
+## An independent check
+
+A tester (a model) put families of up to 42 blocks in [its random histories](unchanged-blocks.md#an-independent-check): copied, lent, streamed and from a stand-in for a device, with 8 to 200 MiB of memory,
+one or three threads, and with and without a spool. No byte was wrong. Nor was one in 120 random MultiFabs in three dimensions, with thin, overlapping and nodal boxes, or in the 101 of them that the header of 0.4.0 could save.
+That header refuses the new layout.
+
+The budget's new tests had one gap: they passed when modelling cost nothing. `ABacklogAloneBuysLittleModelling` closes it.

@@ -33,3 +33,15 @@ if the program knows what has changed and erases what has gone. The roofline is 
 | All unchanged | 0.048 | 0.036 | 0 |
 
 So digests cost 0.1 s a GB. That is hidden behind the links in a blocking commit, and is lost time in one in the background.
+
+## An independent check
+
+A tester (a model) ran random histories on 5 and 7 nodes, and compared every read with its own copy. They changed types, shapes and ranks under equal bytes, and mixed in boxes, aborts,
+background commits, bases, older states, marks, prunes, rules and evictions. 45 times, one node or two were killed or emptied under an open version. At the end, what was kept was read from the archive
+alone, and again after a recovery. All of 1,616 commits succeeded, and all of 142,000 reads were right.
+
+| Staged | Result |
+|---|---|
+| Three of eight nodes fail before the lender has drained | **Every later version was aborted,** while one without `reuse` committed. That a rank forgets was not enough, as the coordinator chose the same lender again. Now none is chosen that awaits repair. Dropping it only after a failure would still have cost one checkpoint and its deadline |
+| The lender is evicted, and its packs are deleted unseen | One more version commits, and its drain shows it as lost, as on a base. The next is sent whole |
+| An undrained lender's shards are deleted, and its heir has borrowed nothing | The heir can be read, but is not persisted. Later versions pass both |

@@ -80,6 +80,14 @@ TEST(EffortBudget, TheLinksMustHaveWorkWhileItModels) {
   EXPECT_FALSE(budget.models(0));
 }
 
+TEST(EffortBudget, ABacklogAloneBuysLittleModelling) {
+  EffortBudget budget;
+  budget.modelled(150ms, 1);
+  EXPECT_TRUE(budget.models(1));
+  budget.compressed(150ms);
+  EXPECT_FALSE(budget.models(1));
+}
+
 TEST(EffortBudget, RoundTripsEarnNoModelling) {
   EffortBudget budget;
   budget.modelled(1ms, 0);
