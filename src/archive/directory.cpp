@@ -30,6 +30,7 @@ class DirectoryArchive final : public Archive {
         upload.write(part);
         effort.moved(part.size());
       });
+      effort.delivered();  // A large pack's sync shows no progress for seconds, on any node.
       upload.publish(name);
     });
     counters.bytes_written += content.size;

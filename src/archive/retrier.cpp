@@ -34,11 +34,17 @@ void Retrier::moved(std::uint64_t bytes) {
   try_deadline_ = after(patience_.without_progress);
   try_bytes_ += bytes;
   if (tally_ != nullptr) *tally_ += bytes;
-  if (uploading_) Gauge::of(Way::archive_write).moved(bytes);
+  if (uploading_ && try_bytes_ > unseen_bytes)
+    Gauge::of(Way::archive_write).moved(std::min(bytes, try_bytes_ - unseen_bytes));
   if (try_bytes_ <= best_bytes_) return;
   best_bytes_ = try_bytes_;
   deadline_ = try_deadline_;
   if (patience_.on_progress) patience_.on_progress(best_bytes_);
+}
+
+void Retrier::delivered() {
+  Gauge::of(Way::archive_write).moved(std::min(try_bytes_, unseen_bytes));
+  uploading_.reset();
 }
 
 Instant Retrier::stalls_at(std::uint64_t buffered_bytes) const {

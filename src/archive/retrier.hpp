@@ -35,6 +35,8 @@ class Retrier {
   /// The same bytes, but waiting for them stops this clock.
   Content untimed(const Content& content);
   void moved(std::uint64_t bytes);
+  /// Tells the gauge that the upload's last bytes have arrived.
+  void delivered();
   /// The try goes on to its next request, which gets the whole patience.
   void renew() { try_deadline_ = after(patience_.without_progress); }
   /// When the current try counts as stalled, unless it moves again. Bytes that have left but may not have

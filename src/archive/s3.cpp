@@ -151,6 +151,7 @@ class S3Archive final : public Archive {
       fail(Errc::corrupt, "the archive has stored {} unchecked, and takes no checked copy: {}", name,
            error.what());
     }
+    effort.delivered();
     counters.bytes_written += size;
   }
 

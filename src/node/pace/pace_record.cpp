@@ -60,6 +60,12 @@ std::optional<commit::WayPace> PaceRecord::under_load(Millis time) const {
   return commit::WayPace{bytes_per_s(time), pace(from, to).transfers};
 }
 
+bool PaceRecord::stalled_amid(Millis time) const {
+  const std::size_t third = time / period / 3;
+  const std::size_t last = entries_.size() - 1;
+  return entries_.size() > 2 * third && bytes(last - 2 * third, last - third) == 0;
+}
+
 std::optional<commit::WayPace> PaceRecord::best() const {
   std::optional<commit::WayPace> best;
   for (std::size_t from = 0, to = 1; to < entries_.size(); ++to) {
@@ -71,13 +77,14 @@ std::optional<commit::WayPace> PaceRecord::best() const {
   return best;
 }
 
-std::optional<commit::WayPace> PaceRecord::latest(Millis least_busy) const {
+std::optional<commit::WayPace> PaceRecord::latest(Millis least_busy, Millis within) const {
   if (entries_.empty()) return std::nullopt;
   const std::size_t to = entries_.size() - 1;
-  for (std::size_t from = to; from-- > 0;) {
+  const std::size_t oldest = to - std::min<std::size_t>(within / period, to);
+  for (std::size_t from = to; from-- > oldest;) {
     if (busy(from, to) >= least_busy) return pace(from, to);
   }
-  return bytes(0, to) >= telling_bytes ? std::optional(pace(0, to)) : std::nullopt;
+  return bytes(oldest, to) >= telling_bytes ? std::optional(pace(oldest, to)) : std::nullopt;
 }
 
 }  // namespace cairn::node

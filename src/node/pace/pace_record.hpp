@@ -28,10 +28,12 @@ class PaceRecord {
   std::uint64_t bytes_per_s(Millis time) const;
   /// The same, if the way was busy for three quarters of that.
   std::optional<commit::WayPace> under_load(Millis time) const;
+  /// Whether nothing moved in the middle third of that.
+  bool stalled_amid(Millis time) const;
   /// These two are of the last seconds' stretches of work. A wait for a slow peer counts as busy too, so only
   /// the best shows what the way can do.
   std::optional<commit::WayPace> best() const;
-  std::optional<commit::WayPace> latest(Millis least_busy) const;
+  std::optional<commit::WayPace> latest(Millis least_busy, Millis within) const;
 
  private:
   struct Entry {

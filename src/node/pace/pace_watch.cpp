@@ -13,6 +13,8 @@ constexpr Millis inflow_suspect_after = 800ms;
 constexpr Millis crowded_suspect_after = 2s;
 // It has no trial, and its requests take longer.
 constexpr Millis archive_suspect_after = 3s;
+// Less than that, or the only node at work would be blamed for an archive that has turned slow.
+constexpr Millis archive_pace_lasts = 2500ms;
 constexpr Millis archive_silent_after = 1s;
 constexpr Millis archive_doubted_after = 4s;
 // Only real work can show that the way to the archive is well, so the node then gets some again.
@@ -43,7 +45,8 @@ void PaceWatch::look(commit::NodeFacts& facts) {
   for (const Way way : all_ways) {
     Case& own = cases_[way];
     if (reads) own.record.add(Gauge::of(way).read(), bytes_beside(way), Clock::now());
-    if (const auto pace = is_archive(way) ? own.record.latest(archive_silent_after) : own.record.best())
+    if (const auto pace =
+            is_archive(way) ? own.record.latest(archive_silent_after, archive_pace_lasts) : own.record.best())
       facts.paces[way] = *pace;
     const std::optional<Ground> ground = ground_for_trial(way, own);
     if (!ground) continue;
@@ -72,11 +75,15 @@ std::optional<PaceWatch::Ground> PaceWatch::ground_for_trial(Way way, Case& own)
     const auto silent_for = [&](Millis time) {
       return own.record.under_load(time) && own.record.bytes_per_s(time) == 0;
     };
+    // Where the archive is slow for all, their progress hides in the sockets' buffers.
+    if (usual_.contains(way) && usual_.at(way).bytes_per_s < 4 * archive::unseen_bytes) return std::nullopt;
     if (silent_for(archive_doubted_after)) archive_.doubt();
-    // A slow archive's progress hides in the sockets' buffers.
-    if (!usual_.contains(way) || usual_.at(way).bytes_per_s < 4 * archive::unseen_bytes) return std::nullopt;
+    if (!usual_.contains(way)) return std::nullopt;
     const Way link = way == Way::archive_read ? Way::link_in : Way::link_out;
-    if (behind_for(archive_suspect_after) && !is_crowded(link, archive_silent_after)) return Ground::behind;
+    // One connection that waits out its losses says nothing of the node, so a probe judges a stall.
+    if (behind_for(archive_suspect_after) && !own.record.stalled_amid(archive_suspect_after) &&
+        !is_crowded(link, archive_silent_after))
+      return Ground::behind;
     return silent_for(archive_silent_after) ? std::optional(Ground::silent) : std::nullopt;
   }
   if (!behind_for(way == Way::link_in ? inflow_suspect_after : suspect_after)) return std::nullopt;
@@ -94,8 +101,14 @@ bool PaceWatch::is_crowded(Way link, Millis time) {
 Trials::Outcome PaceWatch::try_way(Way way, std::uint64_t bytes_per_s, Ground ground) {
   if (is_archive(way)) {
     if (ground == Ground::was_slow) return Trials::Outcome::well;
+    const std::uint64_t before = Gauge::of(way).read().bytes;
+    const auto cut_off = [&] {
+      return archive_.answers_only_others() && Gauge::of(way).read().bytes == before;
+    };
     // Where every request is late, the peers may only have begun sooner.
-    const bool slow = ground == Ground::behind ? archive_.others_reach_it() : archive_.answers_only_others();
+    bool slow = ground == Ground::behind ? archive_.others_reach_it() : cut_off();
+    // One lost packet can fail a probe.
+    if (slow && ground == Ground::silent) slow = cut_off();
     return slow ? Trials::Outcome::slow : Trials::Outcome::well;
   }
   return trials_.compare(way, bytes_per_s, ground == Ground::was_slow);
@@ -106,7 +119,7 @@ void PaceWatch::settle(Way way, Trials::Outcome outcome) {
   Case& own = cases_[way];
   const Instant now = Clock::now();
   const bool was_slow = own.slow_since.has_value();
-  const bool was_named = was_slow && now - *own.slow_since >= named_after;
+  const bool was_sick = own.confirmed || (was_slow && now - *own.slow_since >= named_after);
   const bool slow = outcome == Trials::Outcome::slow || (was_slow && outcome == Trials::Outcome::unknown) ||
                     (own.confirmed && outcome == Trials::Outcome::like_its_peers);
   own.confirmed = was_slow && outcome == Trials::Outcome::slow;
@@ -123,7 +136,7 @@ void PaceWatch::settle(Way way, Trials::Outcome outcome) {
     rest = is_archive(way)
                ? archive_ban
                : std::max(std::chrono::floor<Millis>(now - *own.slow_since) / 4, 2 * shortest_rest);
-  } else if (was_named) {
+  } else if (was_sick) {
     rest = shortest_rest;
   } else if (was_slow || outcome != Trials::Outcome::well) {
     rest = std::max(rest, rest_after_false_alarm);

@@ -16,6 +16,8 @@ constexpr std::size_t most_filler_bytes = 2 * MiB;
 constexpr std::size_t trial_partners = 8;
 // One of them may be slow too.
 constexpr std::size_t compared_peers = 2;
+// A peer must move this many times as much as the suspect did in its own trial.
+constexpr std::uint64_t least_lead = 4;
 
 /// Its body is dropped, and the reply has that many bytes.
 struct Filler {
@@ -54,12 +56,12 @@ struct Trials::Goal {
   const Way way;
   const std::uint64_t reading;
   const std::size_t filler_bytes;
-  std::atomic<std::uint64_t> filled =
-      0;  ///< On a link. Its gauge leaves these out, so no trial causes another.
+  /// On a link. Its gauge leaves these out, so no trial causes another.
+  std::atomic<std::uint64_t> filled = 0;
   std::atomic<bool> over = false;
 
-  bool reached() const { return all_bytes(way) + filled >= reading; }
-  bool open() const { return !over && !reached(); }
+  std::uint64_t left() const { return reading - std::min(reading, all_bytes(way) + filled); }
+  bool open() const { return !over && left() > 0; }
 };
 
 Trials::Trials(Resources& node, net::Router& router) : node_(node) {
@@ -94,7 +96,7 @@ void Trials::fill_link(const std::shared_ptr<Goal>& goal, const std::shared_ptr<
                              : net::call(*partner, Filler{bytes}, peers_patience, next);
 }
 
-bool Trials::passes(Way way, std::uint64_t bytes, bool gently) {
+std::uint64_t Trials::shortfall(Way way, std::uint64_t bytes, bool gently) {
   const auto goal = std::make_shared<Goal>(way, all_bytes(way) + bytes,
                                            std::min(round_up(bytes / 16 + 1, page_bytes), most_filler_bytes));
   if (way == Way::link_in || way == Way::link_out) {
@@ -106,7 +108,7 @@ bool Trials::passes(Way way, std::uint64_t bytes, bool gently) {
   }
   for (auto naps = trial_time / trial_nap; naps > 0 && goal->open(); --naps)
     sleep_for(trial_nap, node_.stop());
-  return goal->over.exchange(true) || goal->reached();
+  return goal->over.exchange(true) ? 0 : goal->left();
 }
 
 // The store has its own way to find a disk that is full or broken.
@@ -119,31 +121,43 @@ void Trials::fill_disks(Goal& goal) {
 }
 
 Trials::Outcome Trials::compare(Way way, std::uint64_t bytes_per_s, bool again) {
-  const TryWay trial{way, std::max(2 * least_trial_bytes, slow_factor * in_a_trial(bytes_per_s))};
+  const std::uint64_t bytes = std::max(least_trial_bytes, 2 * in_a_trial(bytes_per_s));
+  std::uint64_t& peers_bytes = peers_bytes_.at(static_cast<std::size_t>(way));
+  // Most suspects are sound. They show it alone, with no load on the peers or from them.
+  if (!again) {
+    const std::uint64_t moved = bytes - shortfall(way, bytes);
+    if (moved == bytes) return Outcome::well;
+    // The suspect rate may be partly from before the fault.
+    peers_bytes = std::max(
+        {2 * least_trial_bytes, least_lead * moved, slow_factor * std::min(moved, in_a_trial(bytes_per_s))});
+  }
+  const TryWay trial{way, peers_bytes};
   std::vector<std::future<Result<bool>>> peers;
   for (const auto& partner : partners()) {
     if (peers.size() < compared_peers) peers.push_back(net::start(*partner, trial, peers_patience));
   }
-  const std::uint64_t bytes = std::max(least_trial_bytes, 2 * in_a_trial(bytes_per_s));
   // A full trial would choke a link that still crawls. And after losses, a slow link's bytes are confirmed in
   // bursts, so it must pass twice.
-  const bool may_be_well = !again || (passes(way, least_trial_bytes / 4, true) && passes(way, bytes));
+  const bool may_be_well = !again || (shortfall(way, least_trial_bytes / 4, true) == 0 && passes(way, bytes));
   if (may_be_well && passes(way, bytes)) return Outcome::well;
-  // A link that has just turned slow loses small messages too, for seconds. The next trial will have its
-  // peers.
-  // So do sound links that carry another node's work.
+  // A link that has just begun to crawl loses small messages too, for seconds, so only its next trial waits
+  // for the peers. But so do sound links that take over another node's work.
   const auto map = node_.links().map();
   const bool first =
       std::ranges::none_of(map->nodes, [](const commit::NodeView& node) { return node.slow.any(); });
-  const bool hurries = !again && first && (way == Way::link_in || way == Way::link_out);
+  const bool hurries =
+      !again && first && bytes < 2 * least_trial_bytes && (way == Way::link_in || way == Way::link_out);
   Outcome outcome = Outcome::unknown;
   for (int naps = 0; !peers.empty() && sleep_for(trial_nap, node_.stop()); ++naps) {
-    if (hurries && outcome == Outcome::unknown && naps * trial_nap >= trial_time / 2) return Outcome::slow;
+    const bool late = naps * trial_nap >= trial_time / 2;
+    if (hurries && late && outcome == Outcome::unknown) return Outcome::slow;
     const auto peer = std::ranges::find_if(peers, [](const auto& each) { return ready_within(each, 0ms); });
     if (peer == peers.end()) continue;
     Result<bool> passed = peer->get();
     peers.erase(peer);
-    if (passed.ok() && passed.value()) return Outcome::slow;
+    // A late peer may have begun after a stall that both shared.
+    if (passed.ok() && passed.value())
+      return late && !again && passes(way, bytes) ? Outcome::well : Outcome::slow;
     if (passed.ok()) outcome = Outcome::like_its_peers;
   }
   return outcome;

@@ -16,9 +16,9 @@ class Trials {
 
   /// Connects to the peers ahead of a trial.
   void prepare() { partners(); }
-  /// The way is slow if it cannot do twice that rate, while a peer's does `slow_factor` times that. So a
-  /// crowded host, or a stall of what all share, is nobody's fault. `again` is for one that has been found
-  /// slow.
+  /// The way is slow if it fails to double that rate in two trials, while a peer's does `slow_factor` times
+  /// that. So a crowded host, or a stall of what all share, is nobody's fault. `again` is for one that has
+  /// been found slow.
   Outcome compare(Way way, std::uint64_t bytes_per_s, bool again);
   void stop();
 
@@ -29,12 +29,16 @@ class Trials {
   using Channels = std::vector<std::shared_ptr<net::Channel>>;
 
   Channels partners();
-  bool passes(Way way, std::uint64_t bytes, bool gently = false);
+  /// How many of those bytes the way fails to move in a trial.
+  std::uint64_t shortfall(Way way, std::uint64_t bytes, bool gently = false);
+  bool passes(Way way, std::uint64_t bytes) { return shortfall(way, bytes) == 0; }
   void fill_disks(Goal& goal);
   static void fill_link(const std::shared_ptr<Goal>& goal, const std::shared_ptr<net::Channel>& partner,
                         std::size_t bytes);
 
   Resources& node_;
+  /// What a peer must move, by the way's first trial. A way has one trial of its own at a time.
+  std::array<std::uint64_t, all_ways.size()> peers_bytes_{};
   std::mutex mutex_;
   std::map<NodeId, std::shared_ptr<net::Channel>> partners_;
   Pool disk_fillers_{disk_threads, Pool::Start::when_needed};

@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "archive/retrier.hpp"
+
 namespace cairn::node {
 namespace {
 
@@ -20,8 +22,44 @@ TEST(PaceRecord, TellsAWayThatIsIdleFromOneThatIsSlow) {
   EXPECT_FALSE(record.under_load(400ms));
   run_for_a_second(100'000);
   EXPECT_EQ(record.under_load(400ms).value().bytes_per_s, 10'000'000);
-  EXPECT_EQ(record.latest(400ms).value().bytes_per_s, 10'000'000);
+  EXPECT_EQ(record.latest(400ms, 2s).value().bytes_per_s, 10'000'000);
   EXPECT_EQ(record.best().value().bytes_per_s, 100'000'000);
+}
+
+TEST(PaceRecord, AnIdleWayForgetsItsLatestPace) {
+  PaceRecord record;
+  Instant now;
+  record.add({}, 0, now);
+  for (int i = 0; i < 30; ++i) {
+    record.add({.bytes = 100'000'000, .busy_us = 100'000}, 0, now += PaceRecord::period);
+    EXPECT_EQ(record.latest(1s, 2s).has_value(), i < 20);
+  }
+}
+
+TEST(PaceRecord, TellsAStallFromATrickle) {
+  PaceRecord stall;
+  PaceRecord trickle;
+  Instant now;
+  for (std::uint64_t i = 0; i <= 30; ++i, now += PaceRecord::period) {
+    stall.add({.bytes = (i + 26) / 28 * 15}, 0, now);
+    trickle.add({.bytes = i}, 0, now);
+  }
+  EXPECT_EQ(stall.bytes_per_s(3s), trickle.bytes_per_s(3s));
+  EXPECT_TRUE(stall.stalled_amid(3s));
+  EXPECT_FALSE(trickle.stalled_amid(3s));
+}
+
+TEST(PaceRecord, AnUploadCountsOnlyBytesThatHaveSurelyLeft) {
+  const auto read = [] { return Gauge::of(Way::archive_write).read(); };
+  const Gauge::Reading before = read();
+  std::atomic<std::uint64_t> tally = 0;
+  archive::Retrier upload({}, &tally);
+  upload.moved(archive::unseen_bytes - 1);
+  upload.moved(11);
+  EXPECT_EQ(read().bytes - before.bytes, 10);
+  upload.delivered();
+  EXPECT_EQ(read().bytes - before.bytes, tally);
+  EXPECT_EQ(read().transfers, before.transfers);
 }
 
 TEST(PaceRecord, NeitherFewTransfersNorManyMakeANodeSlow) {
