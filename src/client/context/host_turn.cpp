@@ -28,14 +28,14 @@ bool with_name(const auto& call, const Descriptor& socket, const std::string& li
               end - reinterpret_cast<const char*>(&name)) == 0;
 }
 
-void watch_idleness(net::Network& network, const std::weak_ptr<Descriptor>& turn, clockid_t thread,
-                    Clock::duration worked) {
+void watch_idleness(net::Network& network, const std::weak_ptr<std::optional<UnsharedDescriptor>>& turn,
+                    clockid_t thread, Clock::duration worked) {
   network.schedule(idle_look, [=, &network] {
     const auto held = turn.lock();
     if (!held) return;
     const Clock::duration now = cpu_time(thread);
     if (now - worked >= idle_look / 20) return watch_idleness(network, turn, thread, now);
-    *held = Descriptor();
+    held->reset();
   });
 }
 
@@ -57,9 +57,9 @@ HostTurn::HostTurn(net::Network& network, Work work, TxnId version, const std::f
         return;
       }
       ::listen(socket.get(), SOMAXCONN);
-      held_ = std::make_shared<Descriptor>(std::move(socket));
+      held_ = std::make_shared<std::optional<UnsharedDescriptor>>(std::move(socket));
       network.schedule(longest, [turn = std::weak_ptr(held_)] {
-        if (const auto held = turn.lock()) *held = Descriptor();
+        if (const auto held = turn.lock()) held->reset();
       });
       return;
     }

@@ -7,8 +7,8 @@
 
 #include <thread>
 
-#include "base/file.hpp"
 #include "base/ids.hpp"
+#include "base/unshared_descriptor.hpp"
 #include "net/network.hpp"
 
 namespace cairn::client {
@@ -28,9 +28,12 @@ class HostTurn {
   /// A program may compute, or wait for other ranks, between its puts.
   void end_when_idle(net::Network& network, std::jthread& thread);
   bool had_to_wait() const { return had_to_wait_; }
+  /// False if it went on without a turn.
+  bool granted() const { return held_ != nullptr; }
 
  private:
-  std::shared_ptr<Descriptor> held_;  ///< Once set, only a network thread looks inside.
+  /// Once set, only a network thread looks inside.
+  std::shared_ptr<std::optional<UnsharedDescriptor>> held_;
   bool had_to_wait_ = false;
 };
 

@@ -142,12 +142,14 @@ void VersionReader::note_small_read() {
 FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
   check_process();
   const auto take_turn = [this] {
-    return HostTurn(context_->session.network, HostTurn::Work::reading, txn_, check_interrupt);
+    HostTurn turn(context_->session.network, HostTurn::Work::reading, txn_, check_interrupt);
+    if (!turn.granted()) turns_stuck_ = true;
+    return turn;
   };
-  return FrameReads({segments_, context_->frames, context_->crew,
-                     restart_ ? FrameReads::Staging::always : staging,
-                     std::min(context_->options.memory_bytes / 3, 32 * MiB),
-                     restart_ ? std::function(take_turn) : nullptr, [this] { note_small_read(); }});
+  return FrameReads(
+      {segments_, context_->frames, context_->crew, restart_ ? FrameReads::Staging::always : staging,
+       std::min(context_->options.memory_bytes / 3, 32 * MiB),
+       restart_ && !turns_stuck_ ? std::function(take_turn) : nullptr, [this] { note_small_read(); }});
 }
 
 template <class Request>

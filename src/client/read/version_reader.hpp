@@ -53,6 +53,7 @@ class VersionReader {
   const std::string name_;
   const TxnId txn_;
   const bool restart_;
+  std::atomic<bool> turns_stuck_ = false;  ///< Paused holders would otherwise delay every read.
   SegmentReader segments_;
   const format::IndexReader index_;
   std::atomic<std::uint64_t> small_reads_ = 0;

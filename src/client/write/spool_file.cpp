@@ -1,7 +1,6 @@
 #include "client/write/spool_file.hpp"
 
 #include <fcntl.h>
-#include <pthread.h>
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -9,7 +8,6 @@
 #include <algorithm>
 #include <bit>
 #include <climits>
-#include <mutex>
 
 #include "base/crc32c.hpp"
 #include "base/result.hpp"
@@ -21,35 +19,6 @@ namespace {
 constexpr std::uint64_t claims_in_limit = 512;
 constexpr std::uint64_t slots_at_once = 32;
 constexpr Millis look_period = 100ms;
-
-/// A forked child closes these, or it would keep its parent's bytes and room.
-class Unshared {
- public:
-  static void add(const Descriptor& file) {
-    const std::lock_guard lock(all().mutex_);
-    all().numbers_.insert(file.get());
-  }
-  static void remove(const Descriptor& file) {
-    const std::lock_guard lock(all().mutex_);
-    all().numbers_.erase(file.get());
-  }
-
- private:
-  Unshared() {
-    pthread_atfork([] { all().mutex_.lock(); }, [] { all().mutex_.unlock(); },
-                   [] {
-                     std::ranges::for_each(std::exchange(all().numbers_, {}), ::close);
-                     all().mutex_.unlock();
-                   });
-  }
-  static Unshared& all() {
-    static Unshared& one = *new Unshared;
-    return one;
-  }
-
-  std::mutex mutex_;
-  std::set<int> numbers_;
-};
 
 struct flock lock_range(const Descriptor& folder, int command, short type, std::uint64_t start,
                         std::uint64_t bytes) {
@@ -99,13 +68,6 @@ SpoolFile::SpoolFile(const SpoolConfig& config, std::size_t slot_bytes)
     if (::fstatvfs(file_.get(), &disk) != 0) fail_errno("cannot learn the disk's size");
     limit_ = std::uint64_t{disk.f_bavail} * disk.f_frsize / 2;
   }
-  Unshared::add(folder_);
-  Unshared::add(file_);
-}
-
-SpoolFile::~SpoolFile() {
-  Unshared::remove(folder_);
-  Unshared::remove(file_);
 }
 
 bool SpoolFile::claim(std::uint64_t bytes) {

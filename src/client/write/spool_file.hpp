@@ -7,6 +7,7 @@
 #include "base/clock.hpp"
 #include "base/config.hpp"
 #include "base/file.hpp"
+#include "base/unshared_descriptor.hpp"
 
 namespace cairn::client {
 
@@ -25,7 +26,6 @@ class SpoolFile {
 
   /// Throws IoError.
   SpoolFile(const SpoolConfig& config, std::size_t slot_bytes);
-  ~SpoolFile();
 
   /// Each buffer is from Buffer::allocate, and their pages together fit a slot. Empty if the host's limit is
   /// reached. Throws IoError.
@@ -40,8 +40,8 @@ class SpoolFile {
   bool claim(std::uint64_t bytes);
 
   const std::size_t slot_bytes_;
-  const Descriptor folder_;
-  const Descriptor file_;
+  const UnsharedDescriptor folder_;
+  const UnsharedDescriptor file_;
   std::uint64_t limit_;
   std::uint64_t size_ = 0;
   std::set<std::uint64_t> claims_;  ///< Where the ranges start that it has locked.

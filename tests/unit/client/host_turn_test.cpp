@@ -1,7 +1,9 @@
 #include "client/context/host_turn.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/wait.h>
 
+#include <csignal>
 #include <future>
 
 #include "base/threads.hpp"
@@ -48,6 +50,18 @@ TEST_P(HostTurns, AnotherVersionHasItsOwn) {
 TEST_P(HostTurns, PausedHoldersOnlyDelayTheRest) {
   const auto turns = take_all(paused_);
   EXPECT_TRUE(HostTurn(paused_, GetParam(), version_, [] {}).had_to_wait());
+}
+
+TEST_P(HostTurns, AForkedChildKeepsNone) {
+  auto turns = take_all(paused_);
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(::raise(SIGSTOP));
+  ASSERT_GT(child, 0);
+  ::waitpid(child, nullptr, WUNTRACED);
+  turns.clear();
+  EXPECT_FALSE(HostTurn(paused_, GetParam(), version_, [] {}).had_to_wait());
+  ::kill(child, SIGKILL);
+  ::waitpid(child, nullptr, 0);
 }
 
 /// Until the timers that were set before, for no longer, have fired.
