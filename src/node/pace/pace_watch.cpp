@@ -119,7 +119,7 @@ void PaceWatch::settle(Way way, Trials::Outcome outcome) {
   Case& own = cases_[way];
   const Instant now = Clock::now();
   const bool was_slow = own.slow_since.has_value();
-  const bool was_sick = own.confirmed || (was_slow && now - *own.slow_since >= named_after);
+  const bool was_named = was_slow && now - *own.slow_since >= named_after;
   const bool slow = outcome == Trials::Outcome::slow || (was_slow && outcome == Trials::Outcome::unknown) ||
                     (own.confirmed && outcome == Trials::Outcome::like_its_peers);
   own.confirmed = was_slow && outcome == Trials::Outcome::slow;
@@ -136,9 +136,9 @@ void PaceWatch::settle(Way way, Trials::Outcome outcome) {
     rest = is_archive(way)
                ? archive_ban
                : std::max(std::chrono::floor<Millis>(now - *own.slow_since) / 4, 2 * shortest_rest);
-  } else if (was_sick) {
+  } else if (was_named || (was_slow && outcome == Trials::Outcome::well)) {
     rest = shortest_rest;
-  } else if (was_slow || outcome != Trials::Outcome::well) {
+  } else if (outcome != Trials::Outcome::well) {
     rest = std::max(rest, rest_after_false_alarm);
   }
   own.rest = std::min(rest, longest_rest);
