@@ -58,6 +58,9 @@ and ranks with a core each never wait. Two writers for each core have a turn, fr
 A program may call MPI between its puts, and the holder would then wait for a rank that waits for the turn. So a turn ends when the packer has been idle for 20 ms.
 The process's own clock would not show that, as MPI spins.
 
+A tester (a model) found two faults. A forked child kept its parent's turn for as long as it lived; it now closes its copy, as it does the spool's files.
+And holders that never ended cost a restart 2 s for each read; a reader that has once waited in vain now takes no more turns. MPI barriers between puts did no harm.
+
 ## What did not help, and what is left
 
 - **A first version** costs 30 to 50 ms. About 23 are the kernel clearing fresh pages, which this virtual machine must first get from its host, and 13 are OpenSSL's start and 18 handshakes.

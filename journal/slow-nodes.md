@@ -39,6 +39,26 @@ Only the last was built.
 | A drain can read around a node a segment at a time | 2.2 with a slow link | It reads the next while it uploads: 1.7. It drops requests to that node at once: 1.35 |
 | All avoided shards are equally a last resort | One drain waited 10 s for a hung disk | Slow nodes come last |
 
+## Sound nodes that were taken for slow
+
+A tester (a model) ran `cairn bench` in a loop on 8 sound nodes, and logged every trial. A busy shared disk, one core for everything, 3% loss,
+archives of 3 and 8 MB/s, and a directory with slow syncs gave no false verdict. A loss of 10% on all links gave 10 in two to three minutes, and 2 after these changes.
+The rows were not measured apart.
+
+| Found | Now |
+|---|---|
+| One trial of 0.4 s decided. A suspect moved 745 kB of 848, and the luckier of two peers 2,544 | It must fail two, and a peer must move four times what it did |
+| On one core, 40 s had 260 trials of up to 58 MB, since each suspect also tried two peers at three times its own bytes | It tries alone first. That delays a true verdict by 0.4 s: the stall beside two slow disks went from 6.5 s to 6.8, and two slow links from 8.0 to 8.4 |
+| The peers' goal came from a rate that was partly from before the fault. It was 98% of their links, so a sick node was cleared | It comes from the suspect's first trial |
+| After a short slow spell, a node went unwatched for 5 s. If its disk then hung, a restart took 1.9 to 2.2 times as long | 1.04 |
+| Beside an archive of 1 MB/s, every node kept probing it, which failed 2 of 6 runs of the drain's tests | None probes while its peers are slow too: 0 of 12 |
+| Lost packets made the way to the archive seem slow | A stall needs two failed probes. A trickle needs none, and gave both verdicts that are left |
+
+These were found by reading, and not seen to give a verdict: bytes in socket buffers and a pack's sync counted in the archive's rate; idle peers'
+rates were 5 s old; any link was presumed slow if its peers answered 0.2 s late; and a peer's trial could begin after a shared stall had ended.
+
+A version of 215 MiB fits six nodes of 64 MiB, but not beside a slow disk. Nor did it at 16605ac.
+
 ## Why a restart waited after the link was well
 
 At 16605ac, with a link at 1% for 90 s, `ss -ti` showed the archive's connections to the owner with round trips of 2.5 s and
