@@ -95,6 +95,40 @@ budgets of 1 GiB, 256 MiB and 128 MiB gave 7.1, 7.2 and 5.7 GB/s. What a larger 
 - With 200 connections a GB costs 14% less than with 2,000 (one run). Fewer messages for each shard, or larger shards, are what is left to try.
   Cubic was not tried, and no real network card.
 
+## A later look, at 15 GB/s and at the floor
+
+It changed nothing. The machine was shared, at a load of 4 to 30.
+
+**One node.** 15 GB/s on 12 cores allow 0.8 s a GB. Three runs took in 7.6, 10.7 and 11.5 GB/s, at 0.95, 0.75 and 0.75. They gave out 7.7, 11.3 and 11.3, at 0.91, 0.73 and 0.73.
+The first was on the idlest machine, where waking a core presumably costs most. So was this profile:
+
+| Seconds for a GB | In | Out |
+|---|---|---|
+| TCP's copies and packets, the cipher and the checksum | 0.44 | 0.54 |
+| Waking the other end, which a real card would spare the node | 0.17 | 0.14 |
+| The network threads' own code, with `malloc` | 0.16 | 0.09 |
+| Their waits and other wake-ups | 0.10 | 0.04 |
+| The store's threads, with the stand-in | 0.15 | 0.12 |
+
+The first two rows allow 20 GB/s in and 18 out, so **the aim lies within the roofline, and is missed.** The node keeps only 7 to 9 cores busy, and why is not known.
+Its network threads are evenly loaded. The store's 8 threads for bulk work may be too few; that was not timed.
+
+| Trial, two runs each | In, GB/s | CPU | Out, GB/s | CPU |
+|---|---|---|---|---|
+| None | 11.5, 10.7 | 0.75, 0.75 | 11.3, 11.3 | 0.73, 0.73 |
+| Opening records in steps that prefetch their target | 9.5, 12.1 | 0.85, 0.81 | 11.8, 12.6 | 0.74, 0.73 |
+| A low-water mark of 512 KiB | 12.5, 11.7 | 0.74, 0.75 | 11.2, 12.4 | 0.79, 0.74 |
+| Cubic in place of BBR | 12.1, 12.4 | 0.75, 0.72 | 9.0, 8.9 | 0.89, 0.89 |
+| An allowance of 8 ms of writes | 13.4, 11.8 | 0.71, 0.78 | 12.2, 11.4 | 0.68, 0.75 |
+| `SCHED_BATCH` for the threads of the network and the store | 12.2, 11.6 | 0.73, 0.77 | 10.2, 11.0 | 0.70, 0.77 |
+
+None saves CPU beyond the noise, and the larger allowance would delay small reads.
+
+**16 nodes and 32 ranks, with random bytes in memory.** A GB of the user's costs the nodes 2.2 s and the ranks 0.9, which on 32 cores is 0.097 s. Later versions of 2 GB stall for
+0.11 to 0.13 s a GB, so CPU is the bound. Of the 3.1, 1.8 cannot be avoided: tmpfs 0.81, sending 0.39, receiving 0.15, the cipher 0.29, and checksums and parity 0.17.
+The rest is spread as above. With 3 GB the stall was 0.45 and 0.44 s, against the floor's 0.39 and 0.40, or 1.1 to 1.15 times. But that floor is a third slower for each GB than one
+of 8 GB on another day, against which these stalls would be about 1.2 to 1.6 times. So the aim of 1.25 is not shown.
+
 ## The first attempt
 
 The example site needs 6.9 GB/s into each node. The aim was 13 GB/s on 12 cores with TLS, at 1.3 times the CPU time of
