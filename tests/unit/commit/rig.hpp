@@ -162,6 +162,7 @@ class Rig {
       TaskResult built{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
       std::ranges::copy(build->holdings, std::back_inserter(built.holdings));
       for (const KeySource& source : build->sources) {
+        if (source.home >= nodes) return TaskResult{failure(Errc::invalid, "no such node")};
         auto holdings = attempt([&] { return relays[source.home].holdings_of(source.writers); });
         if (!holdings.ok()) return TaskResult{holdings.failure()};
         std::ranges::copy(holdings.value(), std::back_inserter(built.holdings));
