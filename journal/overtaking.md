@@ -28,3 +28,14 @@ gap and 1 persisted after it, the reader would have called 1 the newest. So the 
 **When a version counts as unreadable.** A share that fails only says "unavailable", whether the buffer or the archive was at fault. Passing is safe at any time, but scripts
 persist the newest version and then count on the older ones, so it should be rare. A version gives way if a share says that data is lost, or if nodes are down and a
 try has failed that began after a later version had drained, which shows that the archive works. The first rule was "has failed twice". With one node down, that would have let versions pass each other at the end of any outage.
+
+## What a tester (a model) found
+
+Three places still took a run to be persisted in order:
+
+- A run's line in `cairn status` stopped counting at its newest persisted version, and so showed none unpersisted.
+- `history` of the archive alone read a version of which the log had only the place, from whatever packs had arrived.
+- With `reuse`, the unreadable version went on lending, and every later one was aborted.
+
+`verify`, `ls`, `get` and `restore` of the archive alone say "unavailable". Gaps, mended logs, retention, sweeps and `mount` were only read, and showed no fault.
+A version passed three dead nodes 21 s after its commit.

@@ -51,7 +51,6 @@ auto recency(const Cursor& cursor) {
 RunStatus status_of(const CoordinatorState& state, const std::string& name) {
   const Ledger::Run& run = state.ledger.run(name);
   RunStatus status{name, run.record.owner, run.readable.size()};
-  // A run's versions are persisted in ID order.
   for (const auto& [version, txn] : run.readable | std::views::reverse) {
     const Record& record = state.ledger.at(txn);
     if (!status.newest_committed) {
@@ -62,11 +61,20 @@ RunStatus status_of(const CoordinatorState& state, const std::string& name) {
       status.newest_persisted = version;
       break;
     }
-    if (record.state == State::persisted) continue;
-    ++status.unpersisted_versions;
-    status.oldest_unpersisted = state.since(record.times.decided);
   }
   return status;
+}
+
+// Some may lie below a persisted version.
+void count_unpersisted(const CoordinatorState& state, std::vector<RunStatus>& runs) {
+  std::map<std::string_view, RunStatus*> by_name;
+  for (RunStatus& run : runs) by_name[run.run] = &run;
+  for (const auto& [order, txn] : state.ledger.unpersisted()) {
+    const Record& record = state.ledger.at(txn);
+    const auto listed = by_name.find(record.run);
+    if (listed != by_name.end() && listed->second->unpersisted_versions++ == 0)
+      listed->second->oldest_unpersisted = state.since(record.times.decided);
+  }
 }
 
 std::vector<TimelineEntry> timeline_of(const Ledger& ledger, const OpenVersions& versions,
@@ -104,6 +112,7 @@ void add_runs(Activity& activity, const CoordinatorState& state, const OpenVersi
   std::ranges::partial_sort(runs, runs.begin() + listed, std::greater(), recency);
   for (const Cursor& run : runs | std::views::take(listed))
     activity.runs.push_back(status_of(state, run.record().run));
+  count_unpersisted(state, activity.runs);
   activity.timeline =
       timeline_of(state.ledger, versions, std::move(runs), std::min(options.timeline, most_in_timeline));
 }

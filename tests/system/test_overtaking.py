@@ -3,7 +3,7 @@
 import pytest
 from faults.cluster import Cluster
 from support import (UNAVAILABLE, MiB, Start, block, check, content, info, members, put, stopped,
-                     wait_state)
+                     wait_state, whole_status)
 
 NODES = range(9)
 SIZE = 8 * MiB  # It has a shard on every node.
@@ -34,7 +34,11 @@ def overtake(start: Start) -> tuple[Cluster, list[int]]:
 
 def test_readers_of_the_archive_see_the_versions_in_order(start: Start) -> None:
     cluster, _ = overtake(start)
+    [run] = whole_status(cluster)["runs"]
+    assert (run["newest_persisted"], run["unpersisted_versions"]) == (3, 2)
+    assert run["oldest_unpersisted_s"] > 0
     assert states_alone(cluster) == ["committed", "committed", "persisted"]
+    assert "not yet" in cluster.run("history", "r", "field", 0, *alone(cluster), code=UNAVAILABLE).err
     assert cluster.run("newest", "r", *alone(cluster)).text.strip() == "3"
     assert "not yet" in cluster.run("get", "r", 1, "data", *alone(cluster), code=UNAVAILABLE).err
     follower = cluster.spawn("watch", "r", "--all", "--count", 3, *alone(cluster))

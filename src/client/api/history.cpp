@@ -71,8 +71,11 @@ std::vector<Sample> Run::history(std::string_view array, const Point& at, Versio
     std::erase_if(records, [last](const commit::Record& record) {
       return record.version > last || !record.readable() || record.abandoned;
     });
-    // The run may have gone back since the last page.
     for (const commit::Record& record : records) {
+      // An archive alone refuses to open a version of which it has only the place.
+      if (record.state == State::committed && handle_->context->session.archive)
+        handle_->context->ask(commit::query::Open{name(), record.version});
+      // The run may have gone back since the last page.
       while (record.fork && record.fork->version == record.version && !history.empty() &&
              history.back().version.version > record.parent)
         history.pop_back();
