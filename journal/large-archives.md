@@ -66,3 +66,24 @@ A fixed share of 3,500 requests a second for each node would have slowed every s
 
 A marker in the archive before each drain would name the run, but costs every version a round trip, and proves no loss. The log does: a catalog logs each of its
 versions, so if the log has no gap and its head vouches for its end, a folder of the last catalog's that it does not name was never persisted. The recovery records those.
+
+## What a tester (a model) found
+
+| Fault | Now |
+|---|---|
+| A sweep's sample found a kept pack lacking. The task was tried again with another sample, which passed, and the deleting went on | While a task has failed, each looks for every pack |
+| One pack that always takes over 5 s made the other parts stale in every round, so its version was never evicted | In a repeated look, parts may lie 30 s apart |
+| A segment that two readers describe differently could wait in a span's queue for ever | Whatever ends a run is queued |
+
+All three were shown on the state machines. These held on real processes:
+
+- A long pack of 370 MiB was mended, and read with 30% of the bodies cut short and with two nodes killed. One flipped bit in it was "damaged".
+- No pack was taken for a lost drain's, through two recoveries and their prunes, when the log lacked its last entry, that and the record's copy, those and the heads, or an entry in the middle and its copy.
+- `persist` of 1,100 packs succeeded with one node on another archive, or on an older copy.
+- The archive's unit tests pass on MinIO, and the samples of 0.1.0 to 0.4.0 open whole.
+
+**The two longer windows stay,** by reading. An eviction's life by size is ten looks at 100,000 packs a second, which is less than one node's slower look earned before. A sweep's minute
+guards only packs of versions that are already pruned, after a whole check.
+
+**"Full of its own shards"** in the test of slow looks did not come again. With one of its four nodes paused as the writer starts, the stripes are narrow and the version no longer
+fits, though the message is another. That known issue is the likely cause.

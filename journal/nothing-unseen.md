@@ -136,3 +136,7 @@ No look can be atomic with the eviction, but nothing is gained by keeping one th
 
 **An index in cold storage passed for a look.** It was meant to keep a buffer from filling with versions that cannot be looked at. But a version whose reads
 are denied already stays, goes to the end of the line, and is named in status. This one is now treated the same, which removed the exception.
+
+**The lapse could starve a writer,** as a tester (a model) showed. With the catalog busy and each of its syncs delayed by 2.2 s, every answer came later than the pause that ends a look. The
+writer waited until that load stopped, after 40 s, where it had waited 16 s before the lapse. The wait for an answer is now no pause: a look that no node has yet been told of stays for 5 s while one waits, and
+a node keeps an answer that its puts waited for. The writer then waited 24 s. Each figure is one run on a loaded machine.

@@ -112,6 +112,7 @@ EvictionLeases::Lease EvictionLeases::ask(TxnId txn) {
     Look& look = looks_[subject];
     if (const auto& loss = state_.ledger.at(subject.first).loss; look.loss != loss) look = {.loss = loss};
     look.asked = state_.now;
+    look.untold = false;
     const Millis left = std::max(look.good_until - state_.now, 0ms);
     lease.time = std::exchange(first, false) ? left : std::min(lease.time, left);
     lease.stuck |= look.stuck && left == 0ms;
@@ -157,11 +158,14 @@ void EvictionLeases::hear(const std::set<TxnId>& answered) {
 }
 
 void EvictionLeases::collect(bool may_record) {
-  std::erase_if(looks_, [this](const auto& entry) {
+  // A node that waits asks again only when it has had its answer, which a busy catalog delays.
+  const bool awaited = !looks_.empty() && state_.roster.any_waits_to_evict();
+  std::erase_if(looks_, [&](const auto& entry) {
     const auto& [subject, look] = entry;
     const Record& record = state_.ledger.at(subject.first);
     return record.loss != look.loss || !is_watched(state_.ledger, record) ||
-           state_.now > look.asked + (look.parts.empty() ? longest_pause : wanted_for);
+           state_.now >
+               look.asked + (!look.parts.empty() || (awaited && look.untold) ? wanted_for : longest_pause);
   });
   std::erase_if(heirs_, [this](const auto& entry) { return state_.now > entry.second.asked + wanted_for; });
   for (auto& [subject, look] : looks_) {
@@ -183,10 +187,14 @@ void EvictionLeases::collect(const Subject& subject, Look& look, bool may_record
     }
   }
   const auto has_ended = [](const Tries& part) { return part.findings.has_value(); };
-  // What was seen before a long silence may have gone since.
-  const auto is_stale = [&](const Tries& part) { return part.ended < look.last_silent; };
-  if (std::ranges::all_of(look.parts, has_ended) && std::ranges::any_of(look.parts, is_stale))
+  // What was seen before a long silence may have gone since. But one slow pack is silent in every round.
+  const auto is_stale = [&](const Tries& part) {
+    return part.ended + (look.repeated ? longest_life : 0ms) < look.last_silent;
+  };
+  if (std::ranges::all_of(look.parts, has_ended) && std::ranges::any_of(look.parts, is_stale)) {
     look.parts = std::vector<Tries>(look.parts.size());
+    look.repeated = true;
+  }
   if (!std::ranges::all_of(look.parts, has_ended)) {
     const bool silent = state_.now - look.answered > stuck_after;
     look.stuck |= silent;
@@ -207,9 +215,10 @@ void EvictionLeases::collect(const Subject& subject, Look& look, bool may_record
   const Millis life =
       std::clamp(std::max(life_in_looks * (state_.now - look.began), by_size), shortest_life, longest_life);
   look.asked = state_.now;
+  look.untold = true;
   look.good_until = state_.now + life;
   look.renew_at = state_.now + life / 2;
-  look.stuck = false;
+  look.stuck = look.repeated = false;
   look.parts.clear();
 }
 

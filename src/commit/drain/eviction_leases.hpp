@@ -47,6 +47,8 @@ class EvictionLeases {
     std::vector<Tries> parts;         ///< While it is under way.
     Status trouble;
     bool stuck = false;  ///< Until it ends.
+    bool repeated = false;
+    bool untold = false;  ///< No node has asked since it ended.
     Millis asked{0};
     Millis began{0};
     Millis answered{0};

@@ -72,7 +72,9 @@ void SweepPlan::start(const Record& record, Sweep& sweep) {
       task.spared_up_to = ledger.run(record.run).unknown_base;
     }
     set_conditions(task, ledger, record.run);
-    task.fallback_seen = task.fallback && has_seen(sweep.look, *task.fallback);
+    // A task may have failed for a lacking pack, which the next sample would miss.
+    task.fallback_seen =
+        task.fallback && has_seen(sweep.look, *task.fallback) && sweep.spread->trouble().ok();
     std::size_t tasks = sweep.spread->lanes();
     for (const auto& [txn, other] : running_) {
       if (&other != &sweep && !other.failing_since) tasks += other.spread->lanes();

@@ -111,7 +111,10 @@ commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& sto
 void EvictionGuard::note_leases(const commit::query::MayEvict& question, const commit::Answer& answer) {
   std::unique_lock lock(mutex_);
   answered_at_ = Clock::now();
-  if (!awaited_.empty()) waited_ += answered_at_ - std::exchange(awaited_since_, answered_at_);
+  if (!awaited_.empty()) {
+    waited_ += answered_at_ - std::exchange(awaited_since_, answered_at_);
+    evicts_until_ = answered_at_ + eviction_lasts;  // The wait for a slow answer is no pause.
+  }
   if (!answer.cleared.empty()) foresight_ = std::ranges::max(answer.cleared | std::views::values);
   for (const TxnId txn : question.ahead) {
     const auto surplus = surplus_.find(txn);

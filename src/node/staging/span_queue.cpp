@@ -37,8 +37,7 @@ std::vector<SpanQueue::Fetch> SpanQueue::take_run(const format::SegmentRef& firs
   const std::size_t most = 1 + waiting_.size() / streams_kept_busy;
   std::vector<Fetch> run;
   for (auto next = waiting_.find(first); next != waiting_.end(); next = waiting_.erase(next)) {
-    if (!run.empty() && !adjoins(run.back().segment, next->first)) break;
-    if (run.size() == most) {
+    if (run.size() == most || (!run.empty() && !adjoins(run.back().segment, next->first))) {
       queue(next->second);
       break;
     }

@@ -113,6 +113,40 @@ TEST_F(LargeClearances, PartsThatWereSeenBeforeAnOutageAreLookedForAgain) {
   EXPECT_TRUE(clears(1));
 }
 
+TEST_F(LargeClearances, APartThatIsAlwaysSlowDoesNotKeepTheOthersStale) {
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_FALSE(clears(1, 200ms));
+    for (const std::uint32_t part : {0, 1, 2}) end_part(part);
+    EXPECT_FALSE(clears(1, 7s));
+    end_part(3);
+  }
+  EXPECT_TRUE(clears(1));
+}
+
+TEST_F(LargeClearances, ASecondOutageHasThePartsRepeatedToo) {
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_FALSE(clears(1, 200ms));
+    for (const std::uint32_t part : {0, 1, 2}) end_part(part);
+    EXPECT_FALSE(clears(1, 60s));
+    end_part(3);
+  }
+  EXPECT_FALSE(clears(1));
+}
+
+TEST_F(LargeClearances, ThePartsCoverEveryPackOfEveryStretch) {
+  EXPECT_FALSE(clears(1, 200ms));
+  std::size_t covered = 0;
+  std::set<std::uint32_t> stretches;
+  for (const auto& [part, look] : parts) {
+    for (const Portion& step : steps_of_look(look.task.portion)) {
+      stretches.insert(step.stretch.number);
+      for (std::uint32_t rank = 0; rank < 8000; ++rank) covered += step.covers({txn_of(1), rank}) ? 1 : 0;
+    }
+  }
+  EXPECT_EQ(stretches.size(), parts.at(0).task.portion.stretch.count);
+  EXPECT_EQ(covered, 8000 * stretches.size());
+}
+
 TEST_F(LargeClearances, ALossInAnyPartIsRecorded) {
   EXPECT_FALSE(clears(1, 200ms));
   end_part(1, {.packs = {{{txn_of(1)}}}});
@@ -174,6 +208,16 @@ TEST_F(Clearances, ASlowLookHoldsOnlyWhileNodesGoOnAsking) {
   EXPECT_FALSE(clears(1, 1s));
   end_look(1);
   EXPECT_TRUE(clears(1));
+}
+
+TEST_F(Clearances, ALookAwaitsTheNextQuestionOnlyOfANodeThatWaits) {
+  for (const bool waits : {false, true}) {
+    EXPECT_FALSE(clears(1, 1s));
+    end_look(1);
+    rig.facts[1].evicting.waits = waits;
+    rig.pass(2s);
+    EXPECT_EQ(clears(1), waits);
+  }
 }
 
 TEST_F(Clearances, ALookThatIsSilentOnTwoNodesIsAwaitedOnAThird) {

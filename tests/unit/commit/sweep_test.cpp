@@ -99,6 +99,19 @@ TEST_F(LargeSweeps, DeleteNothingWhileOnePartOfTheLookFails) {
   EXPECT_THAT(problems(), testing::Contains(testing::HasSubstr("cannot be freed: lacks a pack")));
 }
 
+TEST_F(LargeSweeps, ALuckierSampleDoesNotOverruleOneThatLackedAPack) {
+  bool lacks = false;
+  rig.sweep = [&](const SweepTask& task) {
+    tasks[task.stage].push_back(task);
+    const bool notices = task.fallback_seen ? !std::exchange(lacks, true) : lacks;
+    return notices ? TaskResult{failure(Errc::unavailable, "lacks a pack")} : TaskResult{};
+  };
+  serve(30s);
+  EXPECT_THAT(tasks[Stage::index], IsEmpty());
+  // Each node runs two, and may start two more before that failure is heard.
+  EXPECT_LE(std::ranges::count(tasks[Stage::data], true, &SweepTask::fallback_seen), 4 * Rig::nodes);
+}
+
 TEST_F(Sweeps, StraysAreSoughtOnlyWhereTheRecordsAllow) {
   add(1, State::lost);
   add(2, State::lost, {}, false);

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <latch>
+#include <semaphore>
 
 #include "format/pack_numbers.hpp"
 
@@ -49,6 +50,25 @@ TEST(SpanQueues, LeaveOneReaderAStreamForEachSegment) { EXPECT_GE(requests_for_s
 TEST(SpanQueues, TakeATenthOfTheRequestsForManyReaders) { EXPECT_LE(requests_for_spans(125, SIZE_MAX), 400); }
 
 TEST(SpanQueues, FetchAloneWhatARequestFailedToBring) { EXPECT_GT(requests_for_spans(125, 3), 3000); }
+
+TEST(SpanQueues, ServeBothReadersWhoDescribeOneSegmentDifferently) {
+  std::latch all_wait(1);
+  std::counting_semaphore<> served(0);
+  TransferWindow window({.least_streams = 1, .most_streams = 1});
+  SpanQueue queue(window, [](const auto&, const auto&) { return std::size_t{0}; });
+  const auto add = [&](std::uint32_t offset, std::uint32_t length) {
+    queue.add({.segment = {{{TxnId{1}, 0, 1, format::long_bit}, offset}, length},
+               .alone = [&](const auto&) { served.release(); }});
+  };
+  window.run(1, Owner::none, [&](const auto&) { all_wait.wait(); });
+  for (std::uint32_t one = 0; one < 100; ++one) add(one * 100, 100);
+  add(100, 50);
+  all_wait.count_down();
+  int count = 0;
+  while (count < 101 && served.try_acquire_for(30s)) ++count;
+  window.stop();
+  EXPECT_EQ(count, 101);
+}
 
 }  // namespace
 }  // namespace cairn::node
