@@ -41,7 +41,7 @@ Only the last was built.
 
 ## Sound nodes that were taken for slow
 
-A tester (a model) ran `cairn bench` in a loop on 8 sound nodes, and logged every trial. A busy shared disk, one core for everything, 3% loss,
+A tester (a model) ran `cairn bench` in a loop on 8 sound nodes, and logged every trial. One core for everything, 3% loss,
 archives of 3 and 8 MB/s, and a directory with slow syncs gave no false verdict. A loss of 10% on all links gave 10 in two to three minutes, and 2 after these changes.
 The rows were not measured apart.
 
@@ -56,6 +56,9 @@ The rows were not measured apart.
 
 These were found by reading, and not seen to give a verdict: bytes in socket buffers and a pack's sync counted in the archive's rate; idle peers'
 rates were 5 s old; any link was presumed slow if its peers answered 0.2 s late; and a peer's trial could begin after a shared stall had ended.
+
+After these changes, two clusters on one overloaded disk each took three sound nodes for slow, in the same five seconds. Earlier runs on that disk had none.
+The cause was not found. A guess: writes count before their sync, so a peer can pass its trial while all syncs stall.
 
 A version of 215 MiB fits six nodes of 64 MiB, but not beside a slow disk. Nor did it at 16605ac.
 
