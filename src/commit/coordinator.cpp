@@ -144,10 +144,15 @@ void Coordinator::list_unpersisted() {
 }
 
 void Coordinator::read_reports() {
-  const auto end = unread_.begin() +
-                   static_cast<std::ptrdiff_t>(std::min(unread_.size(), state_.settings.reports_per_step));
-  const std::vector<PartyId> some(unread_.begin(), end);
-  unread_.erase(unread_.begin(), end);
+  std::size_t left = state_.settings.reports_per_step;
+  const auto slice = [&left](std::vector<PartyId>& line) {
+    const auto end = line.begin() + static_cast<std::ptrdiff_t>(std::min(line.size(), left));
+    std::vector<PartyId> first(line.begin(), end);
+    line.erase(line.begin(), end);
+    left -= first.size();
+    return first;
+  };
+  const std::vector<PartyId> some = slice(unread_);
   const auto read = [this](Party* party) {
     if (party != nullptr && std::exchange(party->unread, false)) admission_.consider(*party);
   };
@@ -158,8 +163,8 @@ void Coordinator::read_reports() {
         party != nullptr && state_.ledger.run(party->report.run).record.owner == party->report.job;
     owns ? read(party) : rivals_.push_back(id);
   });
-  if (!unread_.empty()) return;
-  for (const PartyId id : std::exchange(rivals_, {})) read(state_.parties.find(id));
+  for (const PartyId id : slice(rivals_)) read(state_.parties.find(id));
+  if (!unread_.empty() || !rivals_.empty()) return;
   reading_ = false;
   admitting_ = true;
 }

@@ -231,8 +231,9 @@ bool Relay::receipt_can_wait(PartyId party) const {
 
 bool Relay::joins_crowd(PartyId party) const {
   const Entry& entry = entries_.at(party);
-  return entry.report && !entry.verdict && !entry.report->admitted && entry.report->writing &&
-         entry.report->writing->ranks >= crowd_ranks;
+  // One that is gone must stay among the changed until that is told, or a late ruling would forget it.
+  return entry.report && !entry.report->gone && !entry.verdict && !entry.report->admitted &&
+         entry.report->writing && entry.report->writing->ranks >= crowd_ranks;
 }
 
 Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
