@@ -495,7 +495,9 @@ void Writer::await_room(std::uint64_t wanted) {
 
 void Writer::hand_in(const SortedKeys& keys, const commit::Receipt& receipt) {
   commit::Receipt with_keys = receipt;
-  if (keys.chunks.size() == 1) with_keys.keys = keys.chunks.front().run;
+  // Those of all ranks may end up in the order for one range, uncompressed, and erased prefixes twice.
+  if (keys.chunks.size() == 1 && keys.bytes * me_.ranks <= limits::message_head_bytes / 4)
+    with_keys.keys = keys.chunks.front().run;
   const bool whole = with_keys.travels_whole(me_.ranks);
   handed_in_ = true;
   if (reuse_) reuse_->note_handed_in(keys);
