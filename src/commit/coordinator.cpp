@@ -54,7 +54,7 @@ void Coordinator::receive(Batch batch) {
   state_.parties.walk(batch.reports, std::mem_fn(&Report::party), [&](Report& report) {
     Party* party = state_.parties.update(node, std::move(report), state_.now);
     if (party == nullptr) return;
-    if (admitting_ || party->admitted) {
+    if (admitting_) {
       admission_.consider(*party);
     } else if (!std::exchange(party->unread, true)) {
       unread_.push_back(party->report.party);
@@ -143,32 +143,6 @@ void Coordinator::list_unpersisted() {
   }
 }
 
-void Coordinator::read_reports() {
-  std::size_t left = state_.settings.reports_per_step;
-  const auto slice = [&left](std::vector<PartyId>& line) {
-    const auto end = line.begin() + static_cast<std::ptrdiff_t>(std::min(line.size(), left));
-    std::vector<PartyId> first(line.begin(), end);
-    line.erase(line.begin(), end);
-    left -= first.size();
-    return first;
-  };
-  const std::vector<PartyId> some = slice(unread_);
-  const auto read = [this](Party* party) {
-    if (party != nullptr && std::exchange(party->unread, false)) admission_.consider(*party);
-  };
-  // A run's owner is counted first, so that a rival does not find the run deserted.
-  state_.parties.walk(some, std::identity(), [&](PartyId id) {
-    Party* party = state_.parties.find(id);
-    const bool owns =
-        party != nullptr && state_.ledger.run(party->report.run).record.owner == party->report.job;
-    owns ? read(party) : rivals_.push_back(id);
-  });
-  for (const PartyId id : slice(rivals_)) read(state_.parties.find(id));
-  if (!unread_.empty() || !rivals_.empty()) return;
-  reading_ = false;
-  admitting_ = true;
-}
-
 void Coordinator::step() {
   state_.roster.choose_nodes();
   state_.tasks.recall_from_slow_nodes();
@@ -176,8 +150,21 @@ void Coordinator::step() {
   if (!state_.halted()) drain_.collect();
   serving_ = serving_ || may_serve();
   state_.uncompared &= !drain_.checked() && !(serving_ && state_.need_not_compare);
-  reading_ = !admitting_ && serving_ && (!state_.uncompared || state_.halted());
-  if (reading_) read_reports();
+  if (!admitting_ && serving_ && (!state_.uncompared || state_.halted())) {
+    admitting_ = true;
+    // A run's owner is counted first, so that a rival does not find the run deserted.
+    std::vector<PartyId> rivals;
+    const std::vector<PartyId> unread = std::exchange(unread_, {});
+    state_.parties.walk(unread, std::identity(), [&](PartyId id) {
+      Party* party = state_.parties.find(id);
+      if (party == nullptr || !std::exchange(party->unread, false)) return;
+      const bool owns = state_.ledger.run(party->report.run).record.owner == party->report.job;
+      owns ? admission_.consider(*party) : rivals.push_back(id);
+    });
+    for (const PartyId id : rivals) {
+      if (Party* party = state_.parties.find(id)) admission_.consider(*party);
+    }
+  }
   if (deciding() && state_.uncompared) {
     // The versions that it has are kept safe meanwhile.
     list_unpersisted();
@@ -201,7 +188,7 @@ void Coordinator::step() {
     if (!outbox_.writing()) state_.ledger.bundle(state_.settings.bundle_records);
   }
   drain_.advance(repair_.under_way());
-  if (serving_ && !reading_) answer_all();
+  if (serving_) answer_all();
   outbox_.add(state_.ledger.take_changes());
   // A deposed coordinator would refuse by records that are out of date.
   if (state_.parties.take_refused()) outbox_.confirm_first();

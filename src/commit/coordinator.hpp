@@ -37,9 +37,7 @@ class Coordinator {
  private:
   void lose_touch(NodeId node);
   bool may_serve() const;
-  bool deciding() const { return serving_ && !reading_ && !state_.halted(); }
-  /// Takes in some of the reports that came before it served. It admits once it has read them all.
-  void read_reports();
+  bool deciding() const { return serving_ && !state_.halted(); }
   /// Goes on telling the nodes of new sessions every unpersisted version.
   void list_unpersisted();
   void answer_all();
@@ -60,10 +58,8 @@ class Coordinator {
   ReplyGate outbox_;
 
   bool serving_ = false;
-  bool reading_ = false;         ///< It serves, but decides and answers nothing until `unread_` is empty.
   bool admitting_ = false;       ///< It serves, and no longer waits for the archive.
   std::vector<PartyId> unread_;  ///< Parties whose reports came before it was admitting.
-  std::vector<PartyId> rivals_;  ///< Those of them that are read last.
   std::set<NodeId> behind_;      ///< Nodes whose last batch did not hold all that they have to say.
   std::map<NodeId, std::uint64_t> listed_up_to_;  ///< By order, for those that lack the rest.
   std::vector<std::pair<Ticket, Ask>> asked_;

@@ -97,11 +97,10 @@ void CoordinatorHost::serve(bool cold_start) {
   const Membership& members = held_->ledger->members();
   node_.book().learn(members, {term, 0});
   if (node_.id >= members.size() || members[node_.id].retired()) return resign("it is no member");
-  commit::Settings settings{
+  const commit::Settings settings{
       node_.id,           term,       held_->claim.incarnation, held_->claim.predecessor,
       cold_start,         plan.lease, plan.replace_after,       world_.random.next(),
       plan.bundle_records};
-  settings.reports_per_step = settings.seed % 2 == 0 ? 2 : settings.reports_per_step;
   world_.oracle.took_office(term, node_.id);
   held_->coordinator = std::make_unique<commit::Coordinator>(settings, std::move(*held_->ledger));
   for (const auto& node : world_.nodes) {

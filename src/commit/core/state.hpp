@@ -22,8 +22,6 @@ struct Settings {
   std::uint64_t seed = 0;
   std::size_t bundle_records = 64;
   std::uint32_t versions_ahead = 1;  ///< See ClusterConfig.
-  /// After a failover. Between steps the nodes hear that it serves.
-  std::size_t reports_per_step = 32'768;
 };
 
 struct CoordinatorState {

@@ -39,31 +39,6 @@ TEST(Counts, TheOrderForABuildNamesTheMostRanksInOneMessage) {
   EXPECT_LT(serial::encode(task).size() + SendWindow::most_bytes, limits::message_head_bytes);
 }
 
-TEST(Counts, ANewCoordinatorSpeaksToTheHomesBeforeItHasReadAllTheirReportsButDecidesNothing) {
-  constexpr std::uint32_t ranks = 40'000;
-  Rig rig;
-  for (std::uint32_t rank = 0; rank < ranks; ++rank)
-    rig.report(rank % Rig::nodes, writer_of(2 + rank, 1, rank, ranks));
-  rig.pass(500ms);
-  ASSERT_EQ(rig.verdicts.size(), ranks);
-  const auto readmitted = [&] {
-    return std::ranges::count(rig.verdicts, rig.term, [](const auto& told) { return told.second.term; });
-  };
-
-  rig.fail_over();
-  rig.coordinator->ask(7, {query::Open{"run", 1}});
-  for (int round = 0; round < 100 && readmitted() == 0; ++round) {
-    rig.downward();
-    for (NodeId node = 0; node < Rig::nodes; ++node) rig.upward(node);
-  }
-  EXPECT_GT(readmitted(), 0);
-  EXPECT_LE(readmitted(), Settings().reports_per_step);
-  EXPECT_FALSE(rig.answers.contains(7));
-  rig.settle();
-  EXPECT_EQ(readmitted(), ranks);
-  EXPECT_TRUE(rig.answers.contains(7));
-}
-
 TEST(Counts, EveryNodeLearnsEveryUnpersistedVersionAtOnce) {
   for (const auto& [count, attributes] : {std::pair{5000U, largest_attributes()}, {100'000U, {}}}) {
     Rig rig;

@@ -33,18 +33,6 @@ class Steps : public testing::Test, public Rig {
     return -1;
   }
 
-  /// The next coordinator reads one report in a step.
-  void fail_over_to_slow_reader() {
-    fail_over();
-    Settings settings{.term = term, .incarnation = 1, .predecessor = 0, .lease = lease, .seed = term};
-    settings.reports_per_step = 1;
-    coordinator.emplace(settings, Ledger(catalog));
-  }
-
-  std::ptrdiff_t told_in_this_term() const {
-    return std::ranges::count(verdicts, term, [](const auto& told) { return told.second.term; });
-  }
-
   std::vector<BuildTask> builds;
 };
 
@@ -113,31 +101,6 @@ TEST_F(Steps, ALateDismissalDoesNotHideTheDeathOfARankOfACrowd) {
   report(2, writer_of(2, 1, 1, 100'000));
   pass(200ms);
   EXPECT_THAT(verdicts.at(2).ending.message, testing::HasSubstr("died or lost contact"));
-}
-
-TEST_F(Steps, ANewCoordinatorReadsAJobThatHasYetToOwnItsRunInSlicesToo) {
-  fail_over_to_slow_reader();
-  upward(1);
-  downward();
-  for (std::uint32_t rank = 0; rank < 4; ++rank) report(1, writer_of(1 + rank, 1, rank, 4));
-  for (int round = 0; round < 12; ++round) {
-    const auto before = told_in_this_term();
-    settle(1);
-    EXPECT_LE(told_in_this_term(), before + 1);
-  }
-  EXPECT_EQ(told_in_this_term(), 4);
-}
-
-TEST_F(Steps, ANewCoordinatorOrdersNoBuildUntilItHasReadEveryReport) {
-  constexpr std::uint32_t ranks = 6;
-  report(0, writer_of(1, 1));
-  for (std::uint32_t rank = 0; rank < ranks; ++rank) report(1, writer_of(2 + rank, 2, rank, ranks));
-  settle();
-  fail_over_to_slow_reader();
-  hand_in(0, writer_of(1, 1), "a");
-  for (int round = 0; round < 20 && builds.empty(); ++round) settle(1);
-  EXPECT_EQ(builds.size(), 1);
-  EXPECT_EQ(told_in_this_term(), 1 + ranks);
 }
 
 }  // namespace
