@@ -55,5 +55,33 @@ A later run on an otherwise idle virtual machine gave 0.39, 0.51 and 0.35. The g
 next step would be one verdict for each home, and reports that say only what has changed. Admitting by ticks costs a version of 16,384
 ranks or more up to 25 ms.
 
-Homes wait 2 s for a word, so what matters to them is the longest step. A new coordinator now reads 32,768 reports in a step, and
-decides and answers nothing until it has read all. With 400,000 writers the longest step of a failover took 0.27 s, and that of the commit 0.47 s.
+Homes wait 2 s for a word, so the longest step seemed to be what matters. For a while a new coordinator read 32,768 reports in a step, and
+decided and answered nothing until it had read all. With 400,000 writers the longest step of a failover took 0.27 s, and that of the commit 0.47 s.
+
+## What a tester found
+
+A tester (a model) read these changes and staged its doubts.
+
+**The slices made a failover worse, and were taken back.** In `scale_bench protocol` the coordinator's CPU time does not slow the clock, so no
+reports pile up during a step. In a trial that was not kept, each step took eight times its CPU time on the clock, without decoding. So
+100,000 writers on 128 nodes stood for 800,000 on 1,024, and a slice had 4,096 reports. The load average was about 200. Each row is four runs.
+
+| | Longest step after the failover | Then |
+|---|---|---|
+| Slices | 3.9, 4.3, 5.8 and 7.3 s | That step outlasted the phase |
+| All in one step | 0.7, 0.9, 1.0 and 1.3 s | Homes were unserved for at most 1.5 to 1.9 s, with no time for the election |
+
+Room is shared only after the last slice. Until then a readmitted rank has no slack, so it soon waits for room, and its home passes on its every
+beat. In one run, three steps in a row took in 88,000, 246,000 and 704,000 reports. Slices would need a rank to keep its old allowance meanwhile, and a
+bound on what a step takes in. Their test counted verdicts and no time. So `coordinator-is-busy-too-long` stays a known bug.
+
+| Doubt | Result |
+|---|---|
+| Carried keys are bounded only when compressed | A bug: 1,050 ranks with two repetitive keys of 8 KB each made a range's order of 17 MB, and the version was aborted. Now they are carried only up to 4 MiB in all, uncompressed |
+| A crowd's reports wait for the tick | A bug: a late dismissal made a home forget a rank whose death was waiting, so the coordinator counted it as alive. A death no longer waits |
+| One rank's keys are carried, and another's are not | Repeated keys and overlapping boxes are refused, with one range and with two |
+| A root over pages that are not durable, or of another try | Read only. Every range's reply is awaited, and early links are matched by a nonce that no other try has |
+| Stale or doubled keys after a move, a failover or a segment placed anew | Read only. A rank's keys are sorted after its last move of a segment, and are either carried or in a source |
+| A failed sync of a folder | Read only. Either sync's error fails the puts, and `DiskFailure` tests it |
+| Malformed carried keys | Read only. The coordinator does not parse them, and the build fails with an error |
+| A stale choice of nodes | Read only. Each of its inputs raises `shape()` |

@@ -1,7 +1,7 @@
 # Two costs that grow until they fail (open)
 
 - **Found by:** a reading of the project's own record, as K46 and K47.
-- **Fix:** The first [is fixed](../commit-steps.md). The second has a script in tests/known_bugs that shows the growth at a small scale.
+- **Fix:** One for the first [was tried and taken back](../commit-steps.md#what-a-tester-found). Each has a script in tests/known_bugs that shows the growth at a small scale.
 
 | Script | What it showed | Cause | What it leaves out |
 |---|---|---|---|
