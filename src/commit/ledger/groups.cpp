@@ -100,7 +100,7 @@ class Regrouping {
         };
         const auto rank = [&](NodeId node) {
           return std::tuple(map_.avoided(node), map_.slow(node), !may_take(group, *slot, node),
-                            !lists(*slot, node), load_[node]);
+                            follows_any(group, node, missed), !lists(*slot, node), load_[node]);
         };
         if (const auto node = best(fit, rank)) give(*slot, *node);
       }
@@ -225,12 +225,25 @@ class Regrouping {
     return !map_.avoided(node) && load_[slot.front()] > load_[node] + 1;
   }
 
+  // Whether it stands in for a node of another domain, so that a segment may use both of its slots.
+  bool spans_domains(const Group& group, NodeId node) const {
+    return slots_of(group, node) > 1 && std::ranges::any_of(group, [&](const Slot& slot) {
+             return holds(node, slot) &&
+                    !std::ranges::all_of(slot, [&](NodeId past) { return same_domain(past, node); });
+           });
+  }
+  // Whether one of those once had its slot, and so might be given that in place of its own when it returns.
+  static bool follows_any(const Group& group, NodeId node, const std::set<NodeId>& others) {
+    return std::ranges::any_of(group, [&](const Slot& slot) {
+      return holds(node, slot) && std::ranges::find_first_of(slot, others) != slot.end();
+    });
+  }
+
   // Looks at the first `holders` of each other slot. Past ones count too, since they may still have shards.
   bool may_take(const Group& group, const Slot& slot, NodeId node,
                 std::size_t holders = remembered_holders) const {
-    const auto clashes = [&](NodeId other) {
-      return other == node || (same_domain(other, node) && !same_domain(slot.front(), node));
-    };
+    const bool stays = same_domain(slot.front(), node) && !spans_domains(group, slot.front());
+    const auto clashes = [&](NodeId other) { return other == node || (same_domain(other, node) && !stays); };
     return std::ranges::none_of(group, [&](const Slot& other) {
       return &other != &slot &&
              std::ranges::any_of(std::span(other).first(std::min(holders, other.size())), clashes);

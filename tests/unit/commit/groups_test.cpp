@@ -253,6 +253,27 @@ TEST(StandIns, WithNoSpareTwoNodesTakeASecondSlotUntilItsOwnReturns) {
   for (NodeId node = 0; node < 6; ++node) EXPECT_EQ(cluster.map.groups[0][node].front(), node);
 }
 
+TEST(StandIns, ANewNodeGetsNoSlotOfAnotherRackFromItsNeighbour) {
+  Membership members = racks({1, 1, 1, 1, 1, 1});
+  Cluster cluster(members);
+  miss(cluster, {4, 5});
+  members.push_back({.host = "new", .rack = members[cluster.map.groups[0][4].front()].rack});
+  cluster.map.set_members(members);
+  miss(cluster, {4, 5});
+  EXPECT_EQ(std::ranges::count(cluster.holders(0, 0b111111), 6), 0);
+  miss(cluster, {});
+  EXPECT_EQ(cluster.holders(0, 0b111111), (std::vector<NodeId>{0, 1, 2, 3, 4, 5}));
+}
+
+TEST(StandIns, NodesReturnToTheirOwnSlotsThoughTheyOnceStoodInForOthers) {
+  Cluster cluster{Membership(6)};
+  for (const std::set<NodeId>& missed : {std::set<NodeId>{0, 1}, {2, 3}}) {
+    miss(cluster, missed);
+    miss(cluster, {});
+    EXPECT_EQ(cluster.holders(0, 0b111111), (std::vector<NodeId>{0, 1, 2, 3, 4, 5}));
+  }
+}
+
 TEST(StandIns, ASecondSlotStaysInItsRack) {
   Cluster cluster(racks({2, 2, 2, 2}));
   miss(cluster, {0, 1});
