@@ -4,6 +4,7 @@
 
 #include "commit/protocol/timing.hpp"
 #include "commit/repair/decision.hpp"
+#include "commit/room/room.hpp"
 #include "commit/versions/open_losses.hpp"
 #include "commit/versions/waiting.hpp"
 
@@ -12,9 +13,13 @@ namespace cairn::commit {
 void OpenRepair::advance(OpenVersions& versions) {
   const NodeSessions& roster = state_.roster;
   std::erase_if(watches_, [&](const auto& entry) { return !versions.all().contains(entry.first); });
+  note_old_holders();
   for (auto& [txn, version] : versions.all()) {
     Watch& watch = watches_.try_emplace(txn, roster.map().stamp.groups).first->second;
-    if (version.most_bytes.empty()) watch.groups = roster.map().stamp.groups;
+    if (version.most_bytes.empty()) {
+      watch.groups = roster.map().stamp.groups;
+      watch.old_holders.clear();
+    }
     // A node may lose what repair has given it before it has reported that.
     const bool outdated = watch.upheavals != 0 && watch.upheavals != roster.upheavals();
     watch.due |=
@@ -32,11 +37,38 @@ void OpenRepair::advance(OpenVersions& versions) {
   }
 }
 
+void OpenRepair::note_old_holders() {
+  const ClusterMap& map = state_.roster.map();
+  if (std::exchange(groups_stamp_, map.stamp.groups) == map.stamp.groups) return;
+  const std::vector<Group> before = std::exchange(groups_, map.groups);
+  for (std::size_t group = 0; group < std::min(before.size(), groups_.size()); ++group) {
+    for (std::size_t slot = 0; slot < std::min(before[group].size(), groups_[group].size()); ++slot) {
+      const Slot& was = before[group][slot];
+      const Slot& is = groups_[group][slot];
+      if (was.empty() || (!is.empty() && is.front() == was.front())) continue;
+      for (auto& [txn, watch] : watches_) watch.old_holders.try_emplace({group, slot}, was.front());
+    }
+  }
+}
+
+bool OpenRepair::mended(const OpenVersion& version, const Watch& watch, Holding holding) const {
+  const NodeSessions& roster = state_.roster;
+  const std::size_t group = holding.placement.group;
+  for (std::size_t slot = 0; group < groups_.size() && slot < groups_[group].size(); ++slot) {
+    if (groups_[group][slot].empty() || std::ranges::count(holding.holders, slot, &Holder::slot) > 0)
+      continue;
+    const NodeId node = groups_[group][slot].front();
+    const auto old = watch.old_holders.find({group, slot});
+    if (roster.map().up(node) && nearly_full(roster.facts(node)) && kept_its_shards(version, node) &&
+        (old == watch.old_holders.end() || old->second == node))
+      holding.placement.slots &= ~(1U << slot);
+  }
+  return spare_shards(roster, holding) == limits::parity_shards;
+}
+
 void OpenRepair::collect(OpenVersion& version, Watch& watch) {
   if (!std::ranges::all_of(watch.round, [](const auto& task) { return task->result().has_value(); })) return;
-  const auto whole = [this](const Holding& holding) {
-    return spare_shards(state_.roster, holding) == limits::parity_shards;
-  };
+  const auto whole = [&](const Holding& holding) { return mended(version, watch, holding); };
   bool failed = false;
   // A segment of which too few shards answer passes for one that is still being sent, and is not reported.
   const ClusterMap& map = state_.roster.map();
@@ -49,6 +81,7 @@ void OpenRepair::collect(OpenVersion& version, Watch& watch) {
   watch.retry_at = state_.now + (failed ? timing::task_retry : timing::repair_retry);
   if (watch.due) return;
   watch.groups = state_.roster.map().stamp.groups;
+  watch.old_holders.clear();
   forget_open_losses(state_, version);
 }
 

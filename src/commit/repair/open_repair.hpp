@@ -26,12 +26,19 @@ class OpenRepair {
     bool due = false;
     std::vector<TaskScheduler::Handle> round;
     Millis retry_at{0};
+    /// By group and slot, who held those that have changed hands since `groups`.
+    std::map<std::pair<std::size_t, std::size_t>, NodeId> old_holders;
   };
 
+  void note_old_holders();
+  /// Whether it lacks only shards that full nodes never had. A writer still has those, or did without one.
+  bool mended(const OpenVersion& version, const Watch& watch, Holding holding) const;
   void collect(OpenVersion& version, Watch& watch);
 
   CoordinatorState& state_;
   std::map<TxnId, Watch> watches_;
+  std::vector<Group> groups_;  ///< As last seen, with their stamp.
+  std::optional<std::uint64_t> groups_stamp_;
 };
 
 }  // namespace cairn::commit

@@ -68,10 +68,8 @@ std::uint64_t unevenness_beyond(const NodeSessions& roster, std::uint64_t used) 
 // Whether nodes turn its shards away, though it has been granted the room.
 bool meets_full_nodes(const NodeSessions& roster, const OpenVersion& version) {
   if (!version.ranks.any_held()) return false;
-  return std::ranges::any_of(roster.taking_nodes(), [&](NodeId node) {
-    const NodeFacts& facts = roster.facts(node);
-    return facts.due_bytes() + limits::segment_bytes > writable(facts.capacity_bytes);
-  });
+  return std::ranges::any_of(roster.taking_nodes(),
+                             [&](NodeId node) { return nearly_full(roster.facts(node)); });
 }
 
 bool waits_for_room(const NodeSessions& roster, const OpenVersion& version) {

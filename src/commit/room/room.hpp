@@ -8,6 +8,10 @@ namespace cairn::commit {
 
 /// The part of a capacity that writers may fill. The rest absorbs uneven placement, repair and staging.
 constexpr std::uint64_t writable(std::uint64_t capacity) { return capacity - capacity / 12; }
+/// Whether it may be turning shards away for lack of room.
+inline bool nearly_full(const NodeFacts& facts) {
+  return facts.due_bytes() + limits::segment_bytes > writable(facts.capacity_bytes);
+}
 
 /// The buffer's room now, in disk bytes.
 struct Room {

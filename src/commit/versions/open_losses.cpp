@@ -98,6 +98,11 @@ void note_open_shards(const CoordinatorState& state, OpenVersions& versions, con
   }
 }
 
+bool kept_its_shards(const OpenVersion& version, NodeId node) {
+  const auto most = version.most_bytes.find(node);
+  return version.bytes_known && (most == version.most_bytes.end() || most->second < perhaps_lost);
+}
+
 void forget_open_losses(const CoordinatorState& state, OpenVersion& version) {
   version.most_bytes.clear();
   version.bytes_known = true;

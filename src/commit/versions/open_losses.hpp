@@ -16,6 +16,8 @@ void note_open_shards(const CoordinatorState& state, OpenVersions& versions, con
 std::string name_open_loss(const CoordinatorState& state, const OpenVersion& version);
 /// The same for a restart that may yet turn out to be a loss.
 std::string name_fresh_restart(const CoordinatorState& state, const OpenVersion& version);
+/// Whether the node is known to have all the version's shards that it ever reported.
+bool kept_its_shards(const OpenVersion& version, NodeId node);
 /// A repair has left the version whole.
 void forget_open_losses(const CoordinatorState& state, OpenVersion& version);
 

@@ -289,6 +289,15 @@ TEST_F(OpenLosses, TheCoordinatorsOwnLossShowsAsSoonAsACopyComes) {
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("node 0 lacks shards")));
 }
 
+TEST_F(OpenLosses, LaterShardsDoNotHideALoss) {
+  for (const std::uint64_t bytes : {0, 300}) {
+    set_bytes(2, bytes);
+    live(300ms, {first, second});
+    EXPECT_THAT(problems(), ElementsAre(HasSubstr("node 2 lacks shards")));
+    EXPECT_EQ(ask(query::Health{}).health.versions_awaiting_repair, 1);
+  }
+}
+
 TEST_F(OpenLosses, ARestartOfAllLeavesADoubtThatOnlyARepairEnds) {
   restart_all();
   EXPECT_THAT(problems(), ElementsAre(HasSubstr("not known whether a node lacks shards")));
@@ -304,6 +313,28 @@ TEST_F(OpenLosses, ARestartOfAllLeavesADoubtThatOnlyARepairEnds) {
   live(300ms, {first, second});
   EXPECT_EQ(verdicts.at(2).state, State::open);
   EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(OpenLosses, ACommitEndsTheDoubtToo) {
+  restart_all();
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("not known whether a node lacks shards")));
+  live(300ms, {finished(first), finished(second), finished(writer_of(3, 1, 2, 3))});
+  EXPECT_EQ(verdicts.at(2).state, State::committed);
+  EXPECT_THAT(problems(), IsEmpty());
+}
+
+TEST_F(OpenLosses, AFullNodeIsAwaitedOnlyIfItHasLostShards) {
+  repairs_end = true;
+  shards_after_repair = 3;
+  set_bytes(0, 50);
+  live(300ms, {first, second});
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("node 0 lacks shards")));
+  facts[3].pinned_bytes = facts[3].capacity_bytes;
+  live(6s, {first, second});
+  EXPECT_THAT(problems(), IsEmpty());
+  set_bytes(3, 50);
+  live(6s, {first, second});
+  EXPECT_THAT(problems(), ElementsAre(HasSubstr("node 3 lacks shards")));
 }
 
 TEST_F(OpenLosses, ACopyThatIsNoLongerNeededIsStillKeptUp) {
