@@ -52,6 +52,17 @@ void Oracle::decided(Term term, const std::vector<catalog::Change>& changes, con
       demand(slots.size() >= segment.ref.placement.data_shards() + at_risk,
              "P1: {} commits with {} live shards, {} on one node, of a segment with k = {}", name_of(record),
              slots.size(), at_risk, segment.ref.placement.data_shards());
+      if (!racks_suffice_ || current_ != 1) continue;
+      std::map<std::string, std::size_t> only_in;
+      for (const auto& [slot, nodes] : slots) {
+        std::set<std::string> racks;
+        for (const NodeId node : nodes) racks.insert(world_.plan.record_of(node).rack);
+        if (racks.size() == 1) ++only_in[*racks.begin()];
+      }
+      for (const auto& [rack, shards] : only_in) {
+        demand(slots.size() >= segment.ref.placement.data_shards() + shards,
+               "P1: {} commits, and would not survive the loss of rack {}", name_of(record), rack);
+      }
     }
   }
 }

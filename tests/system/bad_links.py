@@ -1,6 +1,7 @@
 """Saves many keys while some of the nodes' incoming packets are dropped. It needs namespaces of its own."""
 
 import contextlib
+import json
 import sys
 from pathlib import Path
 
@@ -37,6 +38,7 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
     for writer in writers:
         writer.finish()
     assert cluster.run("get", "r", 1, keys[-1][-1]).out == data and not cluster.crashes()
+    assert json.loads(cluster.run("verify", "r", 1, "--json", code=None).out)["unreadable_segments"] == 0
     # Only now can the node get its larger shards.
     for host in hosts:
         configure([*cluster.on_host(host), "/usr/sbin/nft", "-f", "-"], "delete table ip lossy\n")

@@ -20,6 +20,15 @@ from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILAB
                      shard_files, succeed, wait_state, whole_status)
 
 
+def lose_two_others(cluster: Cluster, node: int) -> None:
+    """Deletes two other nodes' shards, so that each of this one's is needed."""
+    others = [(node + 1) % 6, (node + 2) % 6]
+    cluster.kill(*others)
+    for file in [file for other in others for file in shard_files(cluster, other)]:
+        file.unlink()
+    cluster.up()
+
+
 @contextlib.contextmanager
 def checkpoints(cluster: Cluster) -> Iterator[Callable[[], None]]:
     """One job writes throughout, and all its versions are read at the end. The function awaits two more."""
@@ -343,7 +352,7 @@ def test_a_wiped_node_is_not_whole_until_the_open_version_is(cluster: Cluster, c
         cluster.wipe(node)
         cluster.up()
         admin(cluster, "wait")
-        assert shard_files(cluster, node)
+        lose_two_others(cluster, node)
         succeed(commit(job, 1))
         admin(cluster, "wait")
         assert succeed(job.step("open", version=1) + job.step("read"))[-1] == parts
@@ -380,7 +389,7 @@ def test_an_open_version_is_repaired_after_all_nodes_restart(cluster: Cluster, s
             cluster.wipe(3)
         cluster.up()
         admin(cluster, "wait")
-        assert shard_files(cluster, 3)
+        lose_two_others(cluster, 3)
         succeed(commit(job, 1))
         admin(cluster, "wait")
         assert cluster.json("verify", "r", 1)["bad_shards"] == 0
