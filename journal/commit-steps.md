@@ -74,6 +74,7 @@ reports pile up during a step. In a trial that was not kept, each step took eigh
 Room is shared only after the last slice. Until then a readmitted rank has no slack, so it soon waits for room, and its home passes on its every
 beat. In one run, three steps in a row took in 88,000, 246,000 and 704,000 reports. Slices would need a rank to keep its old allowance meanwhile, and a
 bound on what a step takes in. Their test counted verdicts and no time. So `coordinator-is-busy-too-long` stays a known bug.
+Its script is now at its limit of 2 s: at a load average of 60, three runs of its bench came to 1.7, 2.0 and 2.2 s.
 
 | Doubt | Result |
 |---|---|
