@@ -78,3 +78,34 @@ And holders that never ended cost a restart 2 s for each read; a reader that has
 3. Can the stand-in for the archive take a tenth of the floor's rate if its disk is out of the way, and does the drain then keep up?
 
 The goals are stated for 64 nodes and 125 hosts of 2 cores, and a smaller cluster would change both the connections of a node and the ranks of a host.
+
+**The run** took 19 minutes, with TLS, and read no wrong byte. The machines' traffic passes through tunnels on their own cores, and some lost half of their CPU time to their hosts.
+The floor stalled for 9.1, 6.7 and 8.4 s, and restarted in 6.4, 6.4 and 7.0, with 67 GB. The three columns ran in this order.
+
+| 64 GB of mesh, 8,000 ranks, 8 readers; seconds | 2543e36 | 16605ac, before these changes | 2543e36 again |
+|---|---|---|---|
+| Stalls | 13.4, 10.9, 11.1, 10.2 | 18.3, 12.1, 15.7 | 12.8, 9.6 |
+| The commits in them | 0.53, 0.58, 0.46, 0.30 | 0.83, 0.62, 0.82 | 0.41, 0.31 |
+| A rank's CPU, ms | 75, 25, 29, 25 | 109, 52, 60 | 76, 25 |
+| Restart | 24.8 | 26.6 | 25.3 |
+| A cell during a checkpoint, p99 | 0.31 | 0.36 | 0.47 |
+| 4 KiB a rank: stalls | 3.1, then 0.79 to 1.12 | 3.5, then 1.33 to 1.48 | |
+| Their CPU a rank, ms | 16, then 1.9 | 22, then 6.2 to 7.7 | |
+
+1,000 ranks stalled for 9.9, 7.8 and 10.3 s, and restarted in 13.1. So a rank's CPU is halved and the stall a quarter shorter, but it is still 1.2 to 1.4 of the floor.
+
+Every machine's traffic and idle time, each second, show where the rest goes:
+
+- **A checkpoint ends with a tail of slow nodes.** For five seconds most nodes' cores were full, and they took 7 to 14 GB/s. Seven or fewer then worked for 3.5 s more, alone. They are
+  about half as fast as the others, which is too little to be called slow, and each gets an equal share. Shares by speed would end that tail.
+- **A restart read nothing for its first 5 s.** Only the coordinator was busy. It copied the whole map, with all placement groups, into its answer to each new process.
+  The benchmark of the meeting had hidden that, as its ranks shared one map. The node that passes a request on now adds the map. That has not run on real machines.
+- **A restart sent 93 GB for 43 stored.** Two verdicts of a slow link fell in those minutes, and the readers' hosts had no idle time. Reading around a node costs 14 times its bytes,
+  so that is the likely cause. It was not traced. The last 10 s were again a few slow nodes.
+
+**Two nodes were killed** a second into versions 2 and 3. The four stalls were 15.0, 12.2, 14.0 and 16.1 s, and their commits 0.3, 1.3, 2.2 and 1.8. With 0.4.0 the second death, of
+the coordinator, had cost 36.6 s. Six versions still awaited repair 18 s after the last commit. Without any fault, nodes gave two short verdicts of a slow link in the first column's jobs.
+
+**The loop could not be shown.** With its objects in memory and a cap of 800 MB/s, the stand-in's machine took in only 110 to 210 MB/s, and lost 40% of its CPU time to its host.
+No machine moved over 340 MB/s in any job, and its disk wrote 350. So one machine cannot stand in for the archive here, and the earlier 200 to 250 MB/s were most likely its limit too.
+Whether the stand-in's smaller socket buffers cost some of that rate is not known. The run met its time limit in its ninth version.

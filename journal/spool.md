@@ -104,6 +104,13 @@ for the writer whose turn it is.
 
 **The benchmark's own mistake:** short periods met the last one's drain on the capped links. `begin` then took up to 0.39 s, and the background seemed to add 5 to 9%. That may also be in the figures for 16 ranks.
 
+The mended benchmark then ran once with 16 ranks, on a machine of its own whose host still withheld CPU time:
+
+| | Blocking | Memory | Disk | `MPI_Allreduce`, median in µs: alone, memory, disk |
+|---|---|---|---|---|
+| Threads on the rank's core. Periods with no checkpoint took 1.0 to 2.0 s, so this row is noise | 11.9% | -6.9% | 4.0% | 10, 78, 151 |
+| Two spare cores | 10.5% | 0.7% | 4.3% | 9, 13, 14 |
+
 ## The blocking stall, against 0.4.0
 
 0.4.0 and 94efb6e, which has the spool and the modelled codec, ran `cairn bench` in turn on 32 EPYC cores: 16 nodes in memory, uncapped links, TLS, no wrong byte.

@@ -18,8 +18,10 @@ class Attendees {
 
   void send(commit::query::Meet question) {
     ++requests_;
-    const commit::Ask ask{
-        .query = question, .map = links_.map()->stamp, .hold = commit::timing::longest_hold};
+    // A restart is a process's first request, so it has no map yet.
+    const commit::Ask ask{.query = question,
+                          .map = question.named != 0 ? links_.map()->stamp : commit::MapStamp(),
+                          .hold = commit::timing::longest_hold};
     net::call(*channels_[question.rank], ask, 2 * ask.hold, [=, this](Result<commit::Answer> reply) mutable {
       if (reply.ok() && !reply.value().waits_for.empty()) {
         if (reply.value().meeting != 0) question.named = reply.value().meeting;

@@ -30,6 +30,13 @@ def pytest_xdist_setupnodes(specs: list[Any]) -> None:
         spec.python = shlex.join([str(Path(__file__).with_name("isolated.sh")), sys.executable, "-B"])
 
 
+def pytest_runtest_logreport(report: pytest.TestReport) -> None:
+    """Tells of a failure at once, as the summary may be many minutes away."""
+    if report.failed:
+        cause = re.findall(r"(?m)^[>E] .*", report.longreprtext)[:6]
+        print(f"\nJust failed: {report.nodeid}", *cause, sep="\n", flush=True)
+
+
 def clean_up(cluster: Cluster) -> list[str]:
     """Stops the cluster and deletes its data, but not its logs. Returns the crashes in those."""
     cluster.close()

@@ -73,6 +73,19 @@ void CoordinatorHost::ask(commit::Ask question, Callback<commit::Answer> reply) 
   if (std::exchange(question.forwarded, true) || contact.silence > commit::timing::out_of_touch) {
     return reply(failure(Errc::unavailable, "node {} says: {}", node_.self, problem()));
   }
+  // A new job's ranks all lack the map, and the coordinator's one thread must not copy it for each.
+  if (const auto own = node_.links().map(); own->stamp > question.map) {
+    reply = [own, known = std::exchange(question.map, own->stamp),
+             reply = std::move(reply)](Result<commit::Answer> answer) mutable {
+      if (answer.ok()) {
+        std::optional<commit::ClusterMap>& given = answer.value().map;
+        commit::ClusterMap map = own->news_for(known);
+        if (given) map.update(std::move(*given));
+        given = std::move(map);
+      }
+      reply(std::move(answer));
+    };
+  }
   node_.links().call(contact.coordinator.coordinator, Lane::small, question,
                      {.timeout = std::clamp(question.hold, 0ms, commit::timing::longest_hold) + 10s},
                      std::move(reply));
