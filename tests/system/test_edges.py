@@ -6,8 +6,8 @@ import time
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, info, members, node_statuses, put,
-                     put_cold, shard_files, used_bytes)
+from support import (REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, info, keep_unpersisted, members,
+                     node_statuses, put, put_cold, shard_files, used_bytes)
 
 
 def test_a_read_from_a_paused_archive_gives_up(cluster: Cluster) -> None:
@@ -89,14 +89,16 @@ def lose_all_shards(cluster: Cluster) -> None:
 def test_recover_does_not_take_a_failing_read_for_a_loss(cluster: Cluster) -> None:
     with drain_held(cluster):
         put(cluster, "r", 1, MiB)
-        lose_all_shards(cluster)
+        blocker, = keep_unpersisted(cluster)
     # Version 2 reaches the archive, but cannot be persisted before version 1.
     put(cluster, "r", 2, MiB)
     wait_for("its data and index to be uploaded",
              lambda: sum(file.is_file() for file in (cluster.dir / "archive").glob("**/data/*/*")) == 2)
     with drain_held(cluster):
+        assert info(cluster, "r", 2)["state"] == "committed"
         cluster.set_archive("short_body=1")
         lose_all_shards(cluster)
+        blocker.unlink()
         cluster.kill(5)
         # With a --timeout, the same exit code could come before any read.
         failed = cluster.run("recover", "--yes", "--stopped", 5, code=UNAVAILABLE)
