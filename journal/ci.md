@@ -83,6 +83,7 @@ No wait can rule out a pause within the step, and allowing for one would excuse 
 | 28e45a4 | `.ci/run`, beside other builds and tests at a load of 60 to 380 | 36 | 43,500 | Failed | One by chance, of 4,029 system tests: see below. Five always: a module's name in mypy, findings of clang-tidy, two unit tests that expected the log's format 2, a flag in an example of `exec --help`, and Open MPI's own use of zlib in `exec.sh` |
 | 2b07440 | `.ci/run`, beside the recorded check and small builds | Stopped after 20, with about three quarters of the system tests done | | Failed | One by chance: the timer that looks for deaths met a half-made `Cluster`, which then failed all of that worker's tests under ASan. Two always: clang-tidy had no flags for a new file, and `modelled_samples` failed in every other depth of folder, as libstdc++ grows a path with an inexact product |
 | 3d70751 | `.ci/run`, for 17 minutes beside the recorded check | 25 | | Failed | One by chance, a race in the product: `test_in_an_outage_writers_are_refused…` got exit 6 for 5. Shards that had waited 8 s for room were dropped just before the verdict came, and the sender took those 8 s for silence. It now waits anew |
+| 85ce34c | `.ci/run`, beside other builds and tests at a load of up to 320 | 39 | | Failed | Eight tests, and a unit test's rig that read past its end. Two tests were outdated, by the repair of open versions and by overtaking. Five met the new handling of slow nodes or placing anew; their causes are in those entries. `test_a_command_that_one_rank_starts…` needs a writer to be admitted within 200 ms, and under TSan one was not; it is unchanged |
 
 `Base.InheritsReplacesAndErasesWithoutStoringAgain` found its version not buffered, under TSan. The runs of earlier tests on that file's cluster count as active for an hour, and
 their 560 MiB asked for more room ahead than it has. So a base left the buffer as soon as it was persisted, and a slow test saw that. The cause is inferred from those sizes, as the nodes' logs were gone.

@@ -99,7 +99,8 @@ Every machine's traffic and idle time, each second, show where the rest goes:
 - **A checkpoint ends with a tail of slow nodes.** For five seconds most nodes' cores were full, and they took 7 to 14 GB/s. Seven or fewer then worked for 3.5 s more, alone. They are
   about half as fast as the others, which is too little to be called slow, and each gets an equal share. Shares by speed would end that tail.
 - **A restart read nothing for its first 5 s.** Only the coordinator was busy. It copied the whole map, with all placement groups, into its answer to each new process.
-  The benchmark of the meeting had hidden that, as its ranks shared one map. The node that passes a request on now adds the map. That has not run on real machines.
+  The benchmark of the meeting had hidden that, as its ranks shared one map. The node that passes a request on now adds the map.
+  With 48 nodes on one busy machine, the mended benchmark went from 4.3 to 2.0 s, and the coordinator's node from 3.1 to 1.9 s of CPU (one run each). That has not run on real machines.
 - **A restart sent 93 GB for 43 stored.** Two verdicts of a slow link fell in those minutes, and the readers' hosts had no idle time. Reading around a node costs 14 times its bytes,
   so that is the likely cause. It was not traced. The last 10 s were again a few slow nodes.
 
