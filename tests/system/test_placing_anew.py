@@ -1,5 +1,6 @@
 """A version goes on to its commit when nodes fail under it, and then survives one more failure."""
 
+import re
 from pathlib import Path
 
 import pytest
@@ -53,6 +54,28 @@ def test_an_open_version_outlives_three_disks_in_turn(cluster: Cluster) -> None:
             cluster.run("wait")
         succeed(commit(job, 1, [1]))
     assert digests(cluster, "r", 1) == parts
+
+
+def test_open_versions_get_no_room_that_committed_ones_need(start: Start) -> None:
+    """The node's new disk has room for its shards of either, but not of both."""
+    cluster = start("--nodes", 4, "--capacity", "1GiB")
+    cluster.wait_healthy()
+    with drain_held(cluster), job_of(cluster, "r", 4) as job:
+        for version in range(1, 42):
+            begin_and_put(job, version, MiB // 4)
+            if version <= 20:
+                succeed(commit(job, version))
+            elif version > 21:
+                succeed(job.step("finish", version=version))
+                wait_state(cluster, "r", version, "finished")
+        share = cluster.status()["nodes"][3]["unpersisted_bytes"]
+        cluster.wipe(3)
+        config = cluster.dir / "cluster.toml"
+        config.write_text(re.sub(r'(?s)(.*\ncapacity = )"[^"]*"', rf'\1"{share * 0.65 // 1024:.0f}KiB"',
+                                 config.read_text()))
+        cluster.up()
+        cluster.wait_status("only open versions to lack shards", lambda status: (
+            status["nodes"][3]["unpersisted_bytes"] > share * 0.55 and not status["reduced_protection"]))
 
 
 def test_a_rank_leaves_a_home_that_gets_only_small_packets(tmp_path: Path) -> None:

@@ -2,11 +2,13 @@
 
 import contextlib
 import random
+import re
 import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from .cluster import wait_for
 from .history import Recorder
@@ -22,6 +24,18 @@ WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge
            **dict.fromkeys(SICKNESSES, 3)}
 
 
+def repaired(status: dict[str, Any]) -> bool:
+    """Healthy, or only open versions await repair, and a node is nearly full."""
+    still_open = sum("lacks shards of an open version" in problem for problem in status["problems"])
+    # A node misses a lost disk until those too are repaired.
+    first = next((problem for problem in status["problems"] if "misses the disk" not in problem), "")
+    # The count of those that await repair is the last of the causes, so it is first only if it is alone.
+    return bool(status["healthy"] or (
+        re.fullmatch(rf"{still_open} versions? awaits? repair", first)
+        and any(node["serving"] and node["unpersisted_bytes"] > 0.75 * node["capacity_bytes"]
+                for node in status["nodes"])))
+
+
 class Nemesis:
     def __init__(self, cluster: HostedCluster, recorder: Recorder, seed: int, kinds: list[str]):
         self.cluster = cluster
@@ -30,10 +44,20 @@ class Nemesis:
         self.kinds = kinds
         self.snapshots: dict[int, Path] = {}
         self.rejecting = False
+        self.blank: set[int] = set()  # Wiped since the archive last took uploads.
 
     def reject_uploads(self, rejecting: bool) -> None:
         self.rejecting = rejecting
         self.cluster.set_archive(f"damage_upload={int(rejecting)}")
+        if not rejecting:
+            self.blank.clear()
+
+    def wait_healthy(self) -> None:
+        """Committed versions must be repaired without the archive. Open ones may need it to make room."""
+        if not self.cluster.wait_status("a healthy cluster", repaired)["healthy"]:
+            self.cluster.set_archive("damage_upload=0")
+            self.cluster.wait_healthy()
+            self.reject_uploads(self.rejecting)
 
     def strike(self) -> None:
         """The draws depend only on the seed; which node is the coordinator does not."""
@@ -50,7 +74,7 @@ class Nemesis:
             self.snapshots[node] = self.cluster.snapshot(node)
             time.sleep(2)
         if kind in (*DESTRUCTIVE, *CHANGES, *DURING_CHANGE):
-            self.cluster.wait_healthy()
+            self.wait_healthy()
         record = self.recorder.sent("fault", {"kind": kind, "node": node, "aimed_at_coordinator": aimed})
         outage = self.recorder.sent("outage", {"step": kind}) if kind in OUTAGES else None
         if kind in CHANGES:
@@ -76,16 +100,30 @@ class Nemesis:
         self.recorder.got(*record, {})
 
         if kind in DESTRUCTIVE or settle:
-            self.cluster.wait_healthy()
+            self.wait_healthy()
         self.cluster.wait_serving()
         if outage:
             self.recorder.got(*outage, {})
 
+    def stop_in_turn(self, node: int) -> None:
+        """Only `cairn wait` says when. It needs the archive in the same case as wait_healthy."""
+        def stop() -> None:
+            self.cluster.administer("wait")
+            self.cluster.stop(node)
+
+        with ThreadPoolExecutor() as pool:
+            stopping = pool.submit(stop)
+            self.cluster.wait_status(
+                "repair", lambda status: stopping.done() or (repaired(status) and not status["healthy"]))
+            if not stopping.done():
+                self.cluster.set_archive("damage_upload=0")
+            stopping.result()
+        self.reject_uploads(self.rejecting)
+
     def change(self, kind: str, node: int) -> None:
         if kind == "restart-all":
             for member in self.cluster.members:
-                self.cluster.administer("wait")
-                self.cluster.stop(member)
+                self.stop_in_turn(member)
                 self.cluster.start_node(member)
         elif kind == "add" or (kind == "retire" and len(self.cluster.members) == 4):
             self.cluster.add()
@@ -100,7 +138,7 @@ class Nemesis:
             # Only a version that is half written on a live node, in a full buffer, may need the archive.
             # That wait is named first and would hide the other, so repair must have ended too.
             status = self.cluster.wait_status("the successor to take over", lambda status: all(
-                kind == "replace" and "to get room" in change and status["healthy"]
+                kind == "replace" and "to get room" in change and repaired(status)
                 for change in status["changes"]))
             if status["changes"]:
                 self.reject_uploads(False)
@@ -157,7 +195,7 @@ class Nemesis:
             self.cluster.wait_status("the loss of a disk", lambda status: any(
                 each["lost_disks"] for each in status["nodes"] if each["node"] == node))
             # What does not fit on its other disk has nowhere to go until the node has its room back.
-            self.cluster.wait_status("repair", lambda status: status["healthy"] or any(
+            self.cluster.wait_status("repair", lambda status: repaired(status) or any(
                 f"node {node} lacks room" in problem for problem in status["problems"]))
             self.cluster.stop(node)
             self.cluster.start_node(node)
@@ -185,6 +223,9 @@ class Nemesis:
                 self.cluster.kill(node)
             elif kind == "wipe":
                 self.cluster.wipe(node)
+                self.blank.add(node)
+                if len(self.blank) == 3:  # It waits until the archive has taken note of the other two.
+                    self.reject_uploads(False)
             else:
                 self.cluster.roll_back(node, self.snapshots.pop(node))
             hold()

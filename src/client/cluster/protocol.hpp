@@ -20,6 +20,7 @@ struct PutShard {
   static constexpr std::uint16_t type = 10;
   using Reply = Stored;
   Priority priority = Priority::checkpoint;
+  bool mends_open = false;  ///< It repairs an open version, and so gets no room that committed ones need.
 };
 
 /// With `may_redirect`, a node that many ask for the same bytes replies with none: use ReadShared then.

@@ -24,6 +24,7 @@ std::uint64_t RepairBacklog::recount(const store::Usage& usage) {
   const std::lock_guard lock(mutex_);
   if (doubted_.empty()) {
     awaits_slots_ = false;
+    committed_ = 0;
     return owed_ = bequeathed_.load();
   }
   const auto map = node_.links().map();
@@ -46,7 +47,8 @@ std::uint64_t RepairBacklog::recount(const store::Usage& usage) {
   }
   // Until the tables are read, a node that has its even share is taken to lack little, and an empty one to
   // lack twice that share.
-  owed_ = bequeathed_ + static_cast<std::uint64_t>(known + 2 * std::max(guessed, 0.0));
+  committed_ = static_cast<std::uint64_t>(known + 2 * std::max(guessed, 0.0));
+  owed_ = bequeathed_ + committed_;
   awaits_slots_ = even_share_ == 0 && map->takes_shards(node_.self);
   return owed_;
 }

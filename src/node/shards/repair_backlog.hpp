@@ -22,6 +22,7 @@ class RepairBacklog {
   std::uint64_t recount(const store::Usage& usage);
   /// The last count, in disk bytes.
   std::uint64_t owed() const { return owed_; }
+  std::uint64_t owed_to_committed() const { return committed_; }
   /// It has no slot yet. A writer that sends it shards has a later map, by which it may be owed much.
   bool awaits_slots() const { return awaits_slots_; }
   void stop() { surveyor_.stop(); }
@@ -48,6 +49,7 @@ class RepairBacklog {
   Slots slots_;
   double even_share_ = 0;  ///< The fraction of all slots that it holds.
   std::atomic<std::uint64_t> owed_ = 0;
+  std::atomic<std::uint64_t> committed_ = 0;
   std::atomic<bool> awaits_slots_ = false;
   std::atomic<std::uint64_t> bequeathed_ = 0;
   Pool surveyor_{2};

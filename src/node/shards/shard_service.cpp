@@ -29,9 +29,12 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
     const bool from_rank = priority == Priority::checkpoint &&
                            format::read_shard_header(call.body).id.segment.pack.rank != format::index_rank;
     const auto must_wait = [this, from_rank, bytes = call.body.size()] {
-      return from_rank && full_until_drained(bytes);
+      return from_rank && full_until_drained(bytes + housekeeper_.arrears().owed());
     };
     if (must_wait()) return call.reply(Stored{});
+    if (request.mends_open &&
+        full_until_drained(call.body.size() + housekeeper_.arrears().owed_to_committed()))
+      return call.reply(failure(Errc::buffer_full, "its room is kept for committed versions"));
     ++under_way_;
     node_.store.put(std::move(call.body), priority,
                     [this, must_wait, before = housekeeper_.guard().waited(),
@@ -91,7 +94,7 @@ bool ShardService::full_until_drained(std::size_t bytes) const {
   const std::optional<store::Room> room = node_.store.room();
   if (!room) return false;
   const std::uint64_t kept = (room->capacity_bytes - commit::writable(room->capacity_bytes)) / 2;
-  return room->free_bytes < bytes + housekeeper_.arrears().owed() + kept && housekeeper_.knows_unpersisted();
+  return room->free_bytes < bytes + kept && housekeeper_.knows_unpersisted();
 }
 
 void ShardService::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,

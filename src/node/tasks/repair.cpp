@@ -53,6 +53,7 @@ struct Mending {
   format::SegmentRef segment;
   std::uint32_t in_place = 0;
   commit::Holding holding;
+  bool open = false;
   std::vector<Gap> gaps;
   std::vector<std::future<Result<Stored>>> replies;  ///< One for each gap, once its shard is on its way.
 };
@@ -135,7 +136,7 @@ void send(client::Links& links, Budget& sending, Mending& mending, const std::ve
   const Budget::Share share = coming.get();
   for (auto shard = shards.begin(); const Gap& gap : mending.gaps) {
     mending.replies.push_back(
-        links.start(gap.node, Lane::bulk_write, PutShard{Priority::background}, wait,
+        links.start(gap.node, Lane::bulk_write, PutShard{Priority::background, mending.open}, wait,
                     client::shard_record(mending.segment, gap.index, (shard++)->holding(share))));
   }
 }
@@ -235,7 +236,8 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
         if (!only_staged) copies.add(segment, false, up_nodes);
         continue;
       }
-      Mending& mending = all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement});
+      Mending& mending =
+          all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement}, open);
       for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
         const auto slot = map->holders(segment, index);
         if (slot.empty() || !boots.contains(slot.front())) continue;
