@@ -42,10 +42,26 @@ Such a rank now looks for another home, and eight checkpoints took 1.6 to 2.1 s 
 
 The same 12 nodes, one run each: two hung disks 6.6 s, two slow disks 6.5, two slow links 8.0, one slow link 4.8. Only the last meets its goal.
 
+## What a tester (a model) found
+
+`tools.faults run --faults 8 --kinds kill-two wipe restart-all` has nodes of 16 MiB and an archive that rejects uploads. The stand-ins filled up, and the cluster
+never became healthy. Their leftover shards were blamed, but a restart of all nodes in a full buffer ended the same way.
+
+| Finding | Change |
+|---|---|
+| A segment that its writer was still sending to two full nodes passed for damaged | A full node is awaited only if it has lost shards, or the slot is new to it |
+| Open repair took the room that a wiped node owed to committed versions, which then lacked a shard until the drain | Its puts leave that room and the reserve alone |
+| With one node in each rack, a node added beside a stand-in took its second slot. The commit counts shards by node, so it would miss two in that rack | Such a slot goes only to a rack that has none |
+| Nodes that had stood in for each other came back to each other's slots, so all their shards would be copied | A stand-in is preferred whose slot no missed node once had |
+
+The simulator now checks at each commit that no rack's loss would destroy it: 10,000 seeds found no such commit, nor one that a node's loss would.
+By reading, the tester found no way for an index to name an abandoned placement, since keys are sorted again before they are handed in or remembered.
+
 ## Left open
 
-- **Second slots can fill their nodes.** Their shards stay after the slots have gone back. `tools.faults run --faults 8 --kinds kill-two wipe restart-all` has five
-  nodes of 16 MiB and an archive that rejects uploads. In four runs of four, both stand-ins filled up, and the cluster did not become healthy. Keeping such shards
-  out of the nodes' reserve, in the last run, did not help and was dropped. A former holder would have to delete single shards.
+- Shards on second slots stay until their version goes, and so take room. The store frees only whole files.
+- An open version that a full node may have lost shards of waits for the drain, and `cairn wait` with it. The fault harness allows that.
+- If every survivor's slot was once a missed node's, they can still come back to the wrong ones.
+- A segment that is placed anew twice with one k can keep a header that names the earlier placement. Open repair may then pass it over; the commit's does not.
 - On 32 nodes of 4 MB/s, with the coordinator one of the two, 500 MB took 12.6 s, where the links need 4.7.
 - The rate of repair is unchanged, and still under its goal.
