@@ -75,6 +75,7 @@ No wait can rule out a pause within the step, and allowing for one would excuse 
 |---|---|---|
 | `test_the_coordinators_role_goes_to_a_node_that_has_had_its_restart` | [A race in the node's log](bugs/hand-over-is-logged-as-a-stop.md) | Fixed in the node |
 | `test_a_change_during_the_commit_is_named_and_saves_nothing` | Inferred from the logs, and not repeated in 40 runs: a node took its shard just after SIGSTOP. Under load the signal takes up to 4.5 ms | `paused` waits until every thread has stopped |
+| The same, later | Its look at the status waited for the paused nodes. Meanwhile the segment was placed anew and committed, before the change. Staged with changes after 0.1 to 2 s, 10 commits were refused and 2 saved the right bytes | The catalog has no majority until the change, and the test looks at the nodes' files |
 
 ## Whole runs
 

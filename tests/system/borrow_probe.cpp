@@ -55,7 +55,7 @@ class Probe {
 
  private:
   cairn::Run run_;
-  cairn::VersionId version_ = 0;
+  cairn::VersionId version_ = run_.newest().value_or(0);
   std::uint64_t* pages_ = nullptr;
   std::optional<cairn::Transaction> transaction_;
   std::optional<cairn::Commit> commit_;

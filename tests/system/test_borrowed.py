@@ -1,8 +1,11 @@
 """Shards are sent straight from borrowed memory, which is the program's again once the commit has ended."""
 
+import contextlib
+from collections.abc import Iterator
+
 import pytest
 from faults.cluster import Cluster, Command, wait_for
-from support import KiB, Start, newest, node_statuses
+from support import KiB, Start, file_sizes, members, newest, put, shard_files
 
 NODES = 9  # The last four are no members of the catalog, so it serves while they are paused.
 
@@ -40,18 +43,44 @@ def test_memory_may_be_freed_while_a_node_has_yet_to_take_its_shard(cluster: Clu
     cluster.run("verify", "r", 2)
 
 
-def test_a_change_during_the_commit_is_named_and_saves_nothing(cluster: Cluster) -> None:
-    def used() -> int:
-        return int(cluster.json("status")["nodes"][0]["used_bytes"])
+@contextlib.contextmanager
+def three_shards_sent(cluster: Cluster, *orders: str) -> Iterator[Command]:
+    """Gives the orders when three members hold their shards of version 2. The other nodes stay paused.
 
-    probe = connected_probe(cluster)
-    before = int(node_statuses(cluster)[0]["used_bytes"])
-    # The one segment is placed before the map shows the pause. At least two of these nodes get data.
-    with cluster.paused(*range(5, NODES)):
-        assert tell(probe, "start") == "done"
-        wait_for("a shard of the new version", lambda: used() > before + 256 * KiB)
-        assert tell(probe, "change") == "done"
+    Until then the catalog has no majority, so no map shows the pause and the one segment is not placed anew.
+    """
+    def await_shard(node: int) -> None:
+        wait_for("its shard", lambda: sum(file_sizes(shard_files(cluster, node)).values()) > 256 * KiB)
+
+    put(cluster, "r", 1, KiB)
+    # A new probe, since a paused node's kernel can take a whole shard on a connection that is already open.
+    probe = cluster.spawn("r", program="borrow_probe")
+    assert tell(probe, "lend") == "done"
+    coordinator = cluster.coordinator()
+    pair = [node for node in members(cluster) if node != coordinator][:2]
+    with contextlib.ExitStack() as coordinator_paused:
+        coordinator_paused.enter_context(cluster.paused(coordinator))
+        with cluster.paused(*set(range(NODES)) - {coordinator, *pair}):
+            assert tell(probe, "start") == "done"
+            for node in pair:
+                await_shard(node)
+            with cluster.paused(*pair):
+                coordinator_paused.close()
+                await_shard(coordinator)
+                assert tell(probe, *orders) == "done"
+            yield probe
+
+
+def test_a_change_during_the_commit_is_named_and_saves_nothing(cluster: Cluster) -> None:
+    with three_shards_sent(cluster, "change") as probe:
+        pass
     assert "borrowed memory was changed" in tell(probe, "wait")
+    assert newest(cluster, "r") == 1
+
+
+def test_changed_memory_is_not_placed_anew(cluster: Cluster) -> None:
+    with three_shards_sent(cluster, "change") as probe:
+        assert "borrowed memory was changed" in tell(probe, "wait")
     assert newest(cluster, "r") == 1
 
 
