@@ -51,6 +51,7 @@ never became healthy. Their leftover shards were blamed, but a restart of all no
 |---|---|
 | A segment that its writer was still sending to two full nodes passed for damaged | A full node is awaited only if it has lost shards, or the slot is new to it |
 | Open repair took the room that a wiped node owed to committed versions, which then lacked a shard until the drain | Its puts leave that room and the reserve alone |
+| Shards for second slots took a node's last byte, so it had none for its own | It takes them only if all fit beside its reserve |
 | With one node in each rack, a node added beside a stand-in took its second slot. The commit counts shards by node, so it would miss two in that rack | Such a slot goes only to a rack that has none |
 | Nodes that had stood in for each other came back to each other's slots, so all their shards would be copied | A stand-in is preferred whose slot no missed node once had |
 

@@ -78,5 +78,32 @@ def test_open_versions_get_no_room_that_committed_ones_need(start: Start) -> Non
             status["nodes"][3]["unpersisted_bytes"] > share * 0.55 and not status["reduced_protection"]))
 
 
+def test_second_slots_do_not_fill_their_nodes(start: Start) -> None:
+    cluster = start("--nodes", 6, "--capacity", "96MiB", "--replace-after", "1h")
+    cluster.wait_healthy()
+
+    def fullest() -> int:
+        return max(int(node["unpersisted_bytes"] or 0) for node in cluster.status()["nodes"])
+
+    with drain_held(cluster), job_of(cluster, "r", 1) as job:
+        version = 1
+        while fullest() < 10 * MiB:
+            begin_and_put(job, version, 2 * MiB)
+            succeed(commit(job, version))
+            version += 1
+        succeed(job.step("begin", version=version))
+        begin_and_put(job, version + 1, 2 * MiB)
+        succeed(job.step("finish", version=version + 1))
+        wait_state(cluster, "r", version + 1, "finished")
+        cluster.kill(*others(cluster, 6)[:2])
+        succeed(job.step("abort", version=version))
+        cluster.wait_status("the stand-ins to be tried", lambda status: (
+            "lacks room" in str(status["problems"])
+            and all(each["spare_nodes"] is not None for each in status["reduced_protection"])))
+        cluster.up()
+        cluster.wait_healthy()
+        assert fullest() < 15.5 * MiB
+
+
 def test_a_rank_leaves_a_home_that_gets_only_small_packets(tmp_path: Path) -> None:
     assert "saved" in in_own_network("bad_links.py", tmp_path / "cluster", "mtu-shards", as_init=True)

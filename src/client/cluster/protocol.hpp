@@ -20,7 +20,9 @@ struct PutShard {
   static constexpr std::uint16_t type = 10;
   using Reply = Stored;
   Priority priority = Priority::checkpoint;
-  bool mends_open = false;  ///< It repairs an open version, and so gets no room that committed ones need.
+  /// It repairs an open version or a second slot, and is refused unless all that the node owes to committed
+  /// versions fits beside it and the reserve.
+  bool yields = false;
 };
 
 /// With `may_redirect`, a node that many ask for the same bytes replies with none: use ReadShared then.

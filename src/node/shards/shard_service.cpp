@@ -32,8 +32,7 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
       return from_rank && full_until_drained(bytes + housekeeper_.arrears().owed());
     };
     if (must_wait()) return call.reply(Stored{});
-    if (request.mends_open &&
-        full_until_drained(call.body.size() + housekeeper_.arrears().owed_to_committed()))
+    if (request.yields && full_until_drained(call.body.size() + housekeeper_.arrears().owed_to_committed()))
       return call.reply(failure(Errc::buffer_full, "its room is kept for committed versions"));
     ++under_way_;
     node_.store.put(std::move(call.body), priority,

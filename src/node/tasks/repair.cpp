@@ -46,6 +46,7 @@ Boots boots_of(client::Links& links, const commit::ClusterMap& map) {
 struct Gap {
   std::uint8_t index;
   NodeId node;
+  bool yields;  ///< See PutShard.
 };
 
 /// A segment, and the shards that it lacks on nodes that are up.
@@ -53,7 +54,6 @@ struct Mending {
   format::SegmentRef segment;
   std::uint32_t in_place = 0;
   commit::Holding holding;
-  bool open = false;
   std::vector<Gap> gaps;
   std::vector<std::future<Result<Stored>>> replies;  ///< One for each gap, once its shard is on its way.
 };
@@ -136,7 +136,7 @@ void send(client::Links& links, Budget& sending, Mending& mending, const std::ve
   const Budget::Share share = coming.get();
   for (auto shard = shards.begin(); const Gap& gap : mending.gaps) {
     mending.replies.push_back(
-        links.start(gap.node, Lane::bulk_write, PutShard{Priority::background, mending.open}, wait,
+        links.start(gap.node, Lane::bulk_write, PutShard{Priority::background, gap.yields}, wait,
                     client::shard_record(mending.segment, gap.index, (shard++)->holding(share))));
   }
 }
@@ -236,8 +236,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
         if (!only_staged) copies.add(segment, false, up_nodes);
         continue;
       }
-      Mending& mending =
-          all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement}, open);
+      Mending& mending = all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement});
       for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
         const auto slot = map->holders(segment, index);
         if (slot.empty() || !boots.contains(slot.front())) continue;
@@ -245,7 +244,13 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
           mending.holding.holders.push_back(
               {static_cast<std::uint8_t>(segment.slot_of(index)), slot.front(), boots.at(slot.front())});
         } else {
-          mending.gaps.push_back({static_cast<std::uint8_t>(index), slot.front()});
+          const commit::Group& group = map->groups[segment.placement.group_number()];
+          // Once the missed node is up again, nothing tells which of a node's two slots is its own.
+          const auto same_holder = [&](const commit::Slot& other) {
+            return !other.empty() && other.front() == slot.front();
+          };
+          const bool second = slot.size() > 1 && std::ranges::count_if(group, same_holder) > 1;
+          mending.gaps.push_back({static_cast<std::uint8_t>(index), slot.front(), open || second});
         }
       }
     }
