@@ -5,6 +5,7 @@ import json
 import sys
 from pathlib import Path
 
+from faults.cluster import wait_for
 from faults.hosts import HostedCluster, address_of, configure
 from support import MiB, content
 
@@ -43,7 +44,8 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
     for host in hosts:
         configure([*cluster.on_host(host), "/usr/sbin/nft", "-f", "-"], "delete table ip lossy\n")
     cluster.wait_healthy()
-    cluster.run("verify", "r", 1)
+    # A shard counts as bad while the connection to it is still down.
+    wait_for("every shard to answer", lambda: cluster.run("verify", "r", 1, code=None).code == 0)
     logs = "".join(log.read_text() for log in cluster.dir.glob("logs/node-*.log"))
     assert sys.argv[2] != "pages" or "could not store it" in logs
 print("it is saved")
