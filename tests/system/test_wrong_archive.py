@@ -28,28 +28,30 @@ def test_a_new_node_with_the_wrong_url_drains_nothing(start: Start, tmp_path: Pa
         shutil.rmtree(wrong / "incarnations")
         for entry in sorted(wrong.glob("log/*"))[1:]:
             entry.unlink()
-    cluster = start(*FLAGS, "--archive", right)
+    cluster = start("--nodes", 5, "--capacity", "320MiB", "--archive", right)
     if other_is == "a copy":
         shutil.rmtree(wrong)
         copy_in_use(right, wrong)
-    node = (cluster.coordinator() + 1) % 4
+    # A node that finds its fault gets no more drains. But only one in five is passed over so.
+    nodes = [(cluster.coordinator() + step) % 5 for step in (1, 2)]
     config = cluster.dir / "wrong.toml"
     config.write_text((cluster.dir / "cluster.toml").read_text().replace(str(right), str(wrong)))
-    cluster.wipe(node)
-    cluster.start_node(node, config=config)
-    cluster.wait_healthy()
+    for node in nodes:
+        cluster.wipe(node)
+        cluster.start_node(node, config=config)
+        cluster.wait_healthy()
 
-    log = cluster.dir / "logs" / f"node-{node}.log"
+    logs = {node: cluster.dir / "logs" / f"node-{node}.log" for node in nodes}
     versions = itertools.count(1)
 
-    def drain_fell_to_it() -> bool:
+    def drain_fell_to_one() -> bool:
         version = next(versions)
         put(cluster, "r", version, SIZE)
         cluster.run("persist", "r", version)
         check_alone(cluster, right, version)
-        return f"drain failed: the archive of node {node}" in log.read_text()
+        return any(f"drain failed: the archive of node {node}" in logs[node].read_text() for node in nodes)
 
-    wait_for("a drain to fall to that node", drain_fell_to_it)
+    wait_for("a drain to fall to one of them", drain_fell_to_one)
     assert not list(wrong.glob("data/*/*"))
 
 
