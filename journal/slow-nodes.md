@@ -62,6 +62,23 @@ The cause was not found. A guess: writes count before their sync, so a peer can 
 
 A version of 215 MiB fits six nodes of 64 MiB, but not beside a slow disk. Nor did it at 16605ac.
 
+## A verdict that cost versions their room
+
+Sixteen jobs shared four nodes, and one node was called slow for two seconds. Five versions were aborted. The coordinator granted the room of four nodes,
+while writers filled three, with stripes that take half as much again. A disk held to 1 MB/s repeats it.
+
+| Option | |
+|---|---|
+| Count no room on a slow node | The buffer would shrink by a verdict, to half the data on four nodes. Not built |
+| Always include it, and leave its shard out | It costs no room, but every version would await repair. Not built |
+| Writers judge by the map's fills | Those come a heartbeat late, and a burst is over by then. Not built |
+| The coordinator calls it needed before it grants the room | Built. A segment that waited for room is placed again |
+
+The narrow stripes from before that point stay. By calculation they waste at most a twelfth of the room.
+
+That alone still failed one run in three. The leader's last shards waited at full nodes for a drain, and 2 ms after that drain had ended, before any node
+could evict, the coordinator saw a deadlock. Full nodes had their grace only when they held the first in line. Now they have it whichever version they hold.
+
 ## Why a restart waited after the link was well
 
 At 16605ac, with a link at 1% for 90 s, `ss -ti` showed the archive's connections to the owner with round trips of 2.5 s and

@@ -1,5 +1,6 @@
 """A node that is fuller than the rest, and jobs that share a small buffer."""
 
+import itertools
 import re
 import subprocess
 
@@ -145,8 +146,25 @@ def test_a_node_retires_from_a_full_buffer_whose_drain_works(start: Start) -> No
     check(cluster, "r", 2, 19 * MiB)
 
 
-def test_jobs_that_fit_the_buffer_only_in_turn_all_save(start: Start) -> None:
+def slow_down_a_disk(cluster: Cluster) -> None:
+    rate = restart_on_bad_disk(cluster, (cluster.coordinator() + 1) % 4) / "rate"
+    rate.write_text("1e6")
+    versions = itertools.count(1)
+
+    def named() -> bool:
+        version = next(versions)
+        put(cluster, "before", version, 8 * MiB)
+        cluster.run("persist", "before", version)
+        return "has a slow disk" in str(cluster.status()["problems"])
+
+    wait_for("the verdict", named)
+
+
+@pytest.mark.parametrize("slow_disk", [False, True])
+def test_jobs_that_fit_the_buffer_only_in_turn_all_save(start: Start, slow_disk: bool) -> None:
     cluster = start("--nodes", 4, "--capacity", "128MiB")
+    if slow_disk:
+        slow_down_a_disk(cluster)
     blocks = {f"r{job}": block(cluster, "data", content(f"r{job}", 1, 12 * MiB)) for job in range(16)}
     for saving in [cluster.spawn("put", run, 1, data, "--job", run) for run, data in blocks.items()]:
         saving.finish()

@@ -32,7 +32,11 @@ std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap&
 }
 
 std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap& map) {
-  if (auto choice = open_slots(map, [&](NodeId node) { return links_.prompt(node); })) return choice;
+  // This writer may have found a slow node silent, but only the coordinator knows whether its room is needed.
+  const auto preferred = [&](NodeId node) {
+    return map.slow(node) ? !map.spared(node) : links_.usable(node);
+  };
+  if (auto choice = open_slots(map, preferred)) return choice;
   if (auto choice = open_slots(map, [&](NodeId node) { return links_.usable(node); })) return choice;
   return open_slots(map, [](NodeId) { return true; });
 }
@@ -64,6 +68,10 @@ std::optional<format::Placement> Placer::place(const format::SegmentId& id, std:
   if (!first) consider_another_group(*map, random);
   const auto choice = open_slots(*map);
   if (!choice) return std::nullopt;
+  spared_.clear();
+  for (const commit::Slot& slot : map->groups[spread_ % map->groups.size()]) {
+    if (!slot.empty() && map->spared(slot.front())) spared_.push_back(slot.front());
+  }
   return draw(*map, *choice, length, random);
 }
 
@@ -72,7 +80,7 @@ std::optional<format::Placement> Placer::place_anew(Links& links, const format::
   const auto map = links.map();
   Placer placer(links, segment.placement.group_number());
   const auto choice =
-      placer.open_slots(*map, [&](NodeId node) { return !shunned.contains(node) && !map->slow(node); });
+      placer.open_slots(*map, [&](NodeId node) { return !shunned.contains(node) && !map->spared(node); });
   if (!choice) return std::nullopt;
   format::Placement placement = placer.draw(*map, *choice, segment.length, mix(format::hash_of(segment.id)));
   placement.group |= format::Placement::anew_bit;
@@ -85,7 +93,7 @@ bool Placer::in_use(const format::SegmentRef& segment) const {
     const auto holders = map->holders(segment, index);
     if (holders.empty() || !map->takes_new_segments(holders.front())) return false;
   }
-  return true;
+  return std::ranges::all_of(spared_, [&](NodeId node) { return map->spared(node); });
 }
 
 }  // namespace cairn::client

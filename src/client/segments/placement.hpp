@@ -20,7 +20,7 @@ class Placer {
   /// are left.
   static std::optional<format::Placement> place_anew(Links& links, const format::SegmentRef& segment,
                                                      const std::set<NodeId>& shunned);
-  /// Whether all its nodes still take new segments.
+  /// Whether all its nodes still take new segments, and those that the last placement spared still are.
   bool in_use(const format::SegmentRef& segment) const;
 
  private:
@@ -36,6 +36,7 @@ class Placer {
   Links& links_;
   std::uint64_t spread_;  ///< Modulo the number of groups, the group in use.
   const std::uint32_t writers_;
+  std::vector<NodeId> spared_;
 };
 
 }  // namespace cairn::client

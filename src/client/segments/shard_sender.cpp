@@ -181,13 +181,13 @@ std::optional<std::set<NodeId>> ShardSender::failed_nodes(const Flight& flight) 
   for (const Shard& shard : flight.shards) {
     if (shard.synced_by) continue;
     const bool known =
-        !map->up(shard.node) || map->slow(shard.node) || (map->avoided(shard.node) && !shard.failure.ok());
+        !map->up(shard.node) || map->spared(shard.node) || (map->avoided(shard.node) && !shard.failure.ok());
     // More shards would only make a full buffer fuller.
     if (!known && shard.failure.code == Errc::buffer_full) return std::nullopt;
     if (!known && shard.failures < most_failures && Clock::now() - shard.last_heard < unreachable_grace)
       continue;
     ++failed;
-    slow |= map->slow(shard.node);
+    slow |= map->spared(shard.node);
     if (!known) nodes.insert(shard.node);
   }
   if (!slow && flight.synced == flight.segment.placement.data_shards() &&

@@ -100,6 +100,10 @@ class NodeSessions {
   /// Chooses which nodes are set aside or get no new segments, by the latest reports. Begin each step with
   /// it.
   void choose_nodes();
+  /// Call it before room is granted.
+  void weigh_slow_nodes(std::uint64_t demand, std::uint64_t limit) {
+    if (any_slow_) mark_needed_nodes(demand, limit, map_);
+  }
   /// Passes on every ruling that has news or answers a heartbeat.
   void send(ReplyGate& outbox, bool serving, const std::string& halted, bool uncompared, Millis now);
 
@@ -144,6 +148,7 @@ class NodeSessions {
   Millis fills_shared_{0};
   Paces usual_;
   Millis usual_at_{0};
+  bool any_slow_ = false;
   bool was_serving_ = false;
 };
 

@@ -5,6 +5,9 @@
 namespace cairn::commit {
 namespace {
 
+// Going around slow nodes may waste one such part of the room.
+constexpr std::uint64_t parts_of_room = 16;
+
 std::size_t count_live(const LiveFacts& nodes) { return nodes.size() - std::ranges::count(nodes, nullptr); }
 
 }  // namespace
@@ -35,6 +38,23 @@ void mark_slow_nodes(const LiveFacts& nodes, ClusterMap& map) {
       if (parts.any()) --places;
       if (std::exchange(map.nodes[id].slow, parts) != parts) ++map.stamp.serial;
     }
+  }
+}
+
+void mark_needed_nodes(std::uint64_t demand, std::uint64_t limit, ClusterMap& map) {
+  std::uint64_t all = 0;
+  std::uint64_t slow = 0;
+  for (NodeId id = 0; id < map.nodes.size(); ++id) {
+    if (!map.takes_new_segments(id)) continue;
+    ++all;
+    slow += map.slow(id) ? 1 : 0;
+  }
+  // Each node that is left out takes one data shard from the widest stripe.
+  const std::uint64_t data_shards = all - std::min<std::uint64_t>(all, limits::parity_shards);
+  const bool tight = demand * slow > limit / parts_of_room * data_shards;
+  for (NodeId id = 0; id < map.nodes.size(); ++id) {
+    const bool needed = tight && map.slow(id);
+    if (std::exchange(map.nodes[id].needed, needed) != needed) ++map.stamp.serial;
   }
 }
 

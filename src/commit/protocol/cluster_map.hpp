@@ -37,6 +37,7 @@ struct NodeView {
   bool avoided = false;   ///< It is out of space or small, and the others can do without it.
   SlowParts slow;
   bool evicting = false;  ///< Its puts have lately begun to wait for a look in the archive.
+  bool needed = false;    ///< It is slow, but the buffer is too full to do without its room.
 
   bool operator==(const NodeView&) const = default;
 };
@@ -59,6 +60,8 @@ struct ClusterMap {
   SlowParts slow_parts(NodeId node) const { return node < nodes.size() ? nodes[node].slow : SlowParts{}; }
   /// Whether shards go to it and come from it slowly.
   bool slow(NodeId node) const { return slow_parts(node).disk || slow_parts(node).link; }
+  /// Whether writers go around it for that.
+  bool spared(NodeId node) const { return slow(node) && !nodes[node].needed; }
   bool evicting(NodeId node) const { return node < nodes.size() && nodes[node].evicting; }
   bool takes_new_segments(NodeId node) const { return takes_shards(node) && !avoided(node); }
   /// Those that are not up, and have not retired.

@@ -208,8 +208,13 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Ope
   if (first.blocked && needed > whole) return std::nullopt;  // It is about to be refused.
   const Millis deadline = first.options.deadline;
   if (!roster.any_impaired()) {
+    const auto only_held = [&](const OpenVersion* one) {
+      return !one->blocked && meets_full_nodes(roster, *one);
+    };
+    if (first.ranks.standstill() < std::min(deadline, full_nodes_grace) &&
+        std::ranges::any_of(line, only_held))
+      return std::nullopt;
     if (first.blocked) return last_with_room(line);
-    if (first.ranks.standstill() < std::min(deadline, full_nodes_grace)) return std::nullopt;
     // Nodes need a moment to delete the victim's shards, also for the one that is first then.
     for (OpenVersion* version : line) version->ranks.end_standstill();
     if (Victim later = next_at_full_nodes(line)) return later;
@@ -265,7 +270,9 @@ bool take_index_room(const CoordinatorState& state, const OpenVersions& versions
 void share_room(CoordinatorState& state, OpenVersions& versions) {
   while (!versions.all().empty()) {
     const Line line = form_line(state, versions);
-    RoomAllocator rations(line, survey_room(state, versions), state.now);
+    const Room room = survey_room(state, versions);
+    state.roster.weigh_slow_nodes(room.used() + room.wanted, room.limit);
+    RoomAllocator rations(line, room, state.now);
     for (OpenVersion* version : line) rations.serve(versions, *version);
     for (OpenVersion* version : line) set_slack(versions, *version, rations.spare(*version) / line.size());
     excuse_jobs_that_wait(state, line);

@@ -85,6 +85,19 @@ TEST(Placement, AMapThatIsInUseStaysAsItWas) {
   EXPECT_FALSE(nodes.links.map()->up(2));
 }
 
+TEST(Placement, ASlowNodeIsLeftOutUntilItsRoomIsNeeded) {
+  Nodes nodes(4);
+  nodes.map.nodes[0].slow.disk = true;
+  nodes.publish();
+  EXPECT_EQ(nodes.holders(0), (std::set<NodeId>{1, 2, 3}));
+  const format::SegmentRef waiting{{}, MiB, nodes.placer.place({}, MiB).value()};
+  EXPECT_TRUE(nodes.placer.in_use(waiting));
+  nodes.map.nodes[0].needed = true;
+  nodes.publish();
+  EXPECT_FALSE(nodes.placer.in_use(waiting));
+  EXPECT_EQ(nodes.holders(0).size(), 4U);
+}
+
 TEST(Placement, ASuspectIsUsedOnlyWhenTooFewOthersAreUp) {
   Nodes nodes(5);
   nodes.links.suspect(0, 1h);

@@ -32,6 +32,25 @@ TEST(SlowNodes, AtMostAThirdAreMarkedAndTheyStayUp) {
   EXPECT_FALSE(map.slow(2));
 }
 
+TEST(SlowNodes, OneIsSparedOnlyWhileItsRoomIsNotNeeded) {
+  Rig rig;
+  const ClusterMap& map = rig.relays[0].map();
+  rig.facts[2].slow.disk = true;
+  Report writer = writer_of(1, 1);
+  rig.report(0, writer);
+  rig.pass(200ms);
+  writer.writing->txn = rig.verdicts.at(1).txn;
+  for (const auto& [wanted, spared] : {std::pair(400 * MiB, true), std::pair(600 * MiB, false)}) {
+    writer.writing->wanted = wanted;
+    ++writer.serial;
+    rig.report(0, writer);
+    rig.settle();
+    EXPECT_GE(rig.verdicts.at(1).allowed, wanted);
+    EXPECT_TRUE(map.slow(2));
+    EXPECT_EQ(map.spared(2), spared);
+  }
+}
+
 TEST(SlowNodes, TheOthersDivideItsShareOfADrain) {
   Rig rig;
   rig.log_answers = true;
