@@ -45,6 +45,7 @@ struct Link {
   const Address address;
   const ChannelHooks hooks;
   Silence silence;
+  std::atomic<Instant> last_heard{};
   std::atomic<bool> dropped = false;
   std::weak_ptr<ClientConnection> current;  ///< Used on the loop's thread only.
 
@@ -144,6 +145,7 @@ class ClientConnection final : public Connection {
   }
 
   void on_bytes_heard(std::size_t) override {
+    link_->last_heard = Clock::now();
     expect_quiet(0ms);
     unacknowledged_ = !trusted();
   }
@@ -255,6 +257,7 @@ class LoopChannel final : public Channel {
   }
 
   Millis silence() const override { return link_->silence.at(link_->loop->awake()); }
+  Instant last_heard() const override { return link_->last_heard; }
 
  private:
   const std::shared_ptr<Link> link_;

@@ -108,6 +108,8 @@ class Channel {
   /// silence means that it is paused or cut off, not that it is busy. A pause that the server has announced
   /// does not count.
   virtual Millis silence() const = 0;
+  /// When the last byte came from the server, if only for a call that was given up.
+  virtual Instant last_heard() const = 0;
 };
 
 struct ChannelHooks {

@@ -45,6 +45,7 @@ net::ChannelHooks Links::hooks_for(NodeId node, net::ChannelHooks hooks) {
     {
       const std::lock_guard lock(mutex_);
       handshakes_[node] = {};
+      broken_.erase(node);
     }
     if (then) then();
   };
@@ -53,6 +54,7 @@ net::ChannelHooks Links::hooks_for(NodeId node, net::ChannelHooks hooks) {
       const std::lock_guard lock(mutex_);
       // A refusal that was not heeded comes here too, as Unavailable.
       if (Status& last = handshakes_[node]; last.message != why.message) last = why;
+      broken_.insert(node);
     }
     if (then) then(why);
   };
@@ -123,6 +125,7 @@ void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::u
     {
       const std::lock_guard lock(mutex_);
       handshakes_.try_emplace(node, Status{Errc::unavailable, "it is silent"});
+      found_silent_[node] = Clock::now();
     }
     link->abandon(ticket, "silent for " + format_duration(silence));
   });
@@ -152,11 +155,31 @@ void Links::suspect(NodeId node, Millis time) {
   suspected_until_[node] = std::max(suspected_until_[node], after(time));
 }
 
+bool Links::suspected(NodeId node) const {
+  const auto end = suspected_until_.find(node);
+  return end != suspected_until_.end() && Clock::now() < end->second;
+}
+
+bool Links::up(NodeId node) const {
+  return map_->nodes.empty() ? node < size() && !book_.at(node).retired() : map_->up(node);
+}
+
 bool Links::usable(NodeId node) const {
   const std::lock_guard lock(mutex_);
-  const auto suspected = suspected_until_.find(node);
-  if (suspected != suspected_until_.end() && Clock::now() < suspected->second) return false;
-  return map_->nodes.empty() ? node < size() && !book_.at(node).retired() : map_->up(node);
+  return !suspected(node) && up(node);
+}
+
+Reach Links::reach(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  if (!up(node)) return Reach::cut;
+  if (!suspected(node)) return Reach::open;
+  if (broken_.contains(node)) return Reach::cut;
+  const auto since = found_silent_.find(node);
+  if (since == found_silent_.end()) return Reach::open;
+  const bool heard =
+      std::any_of(channels_.lower_bound({node, Lane::small}), channels_.upper_bound({node, Lane::single}),
+                  [&](const auto& lane) { return lane.second && lane.second->last_heard() > since->second; });
+  return heard ? Reach::open : Reach::silent;
 }
 
 void Links::inquire_about(NodeId node, Millis period) {

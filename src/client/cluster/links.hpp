@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
 
 #include "base/interrupt.hpp"
 #include "base/node_search.hpp"
@@ -26,6 +27,13 @@ constexpr Millis idle_inquiry = 2s;
 struct Wait {
   Millis timeout = std::chrono::hours(1);
   Millis silence = silence_grace;
+};
+
+/// What is known of the way to a node.
+enum class Reach : std::uint8_t {
+  open,
+  silent,  ///< A call has lately been given up, and nothing has come since. It may only be short of a core.
+  cut,     ///< It is down by the map, or its connection has broken.
 };
 
 /// Safe on many threads. The network must stop before this is destroyed.
@@ -127,6 +135,8 @@ class Links {
   bool usable(NodeId node) const;
   /// The same, and not slow either.
   bool prompt(NodeId node) const { return usable(node) && !map()->slow(node); }
+  /// Unlike a suspicion, this is over as soon as the node is heard.
+  Reach reach(NodeId node) const;
   /// Asks another node for a newer map, which may say that this one is slow or down, or well again. It does
   /// not wait, and does nothing if it has asked within `period`.
   void inquire_about(NodeId node, Millis period);
@@ -140,6 +150,9 @@ class Links {
  private:
   net::ChannelHooks hooks_for(NodeId node, net::ChannelHooks hooks);
   bool heeds_refusal(NodeId node, const Status& why);
+  /// These need the lock.
+  bool suspected(NodeId node) const;
+  bool up(NodeId node) const;
   /// Keeps the turn until the function is called, or for a short while if the other node is slow.
   std::function<void()> hold(std::shared_ptr<net::Window::Turn> turn);
   void poll_inflow();
@@ -158,6 +171,8 @@ class Links {
   std::map<std::pair<NodeId, Lane>, std::shared_ptr<net::Channel>> channels_;
   std::shared_ptr<commit::ClusterMap> map_ = std::make_shared<commit::ClusterMap>();
   std::map<NodeId, Instant> suspected_until_;
+  std::map<NodeId, Instant> found_silent_;
+  std::set<NodeId> broken_;  ///< No connection to them has been made since one broke.
   Instant inquired_;
   std::optional<NodeId> informant_;      ///< Empty while it owes an answer.
   std::map<NodeId, Status> handshakes_;  ///< How the last with each node went.

@@ -16,6 +16,8 @@ constexpr std::size_t small_read_bytes = 2 * (limits::frame_bytes + format::fram
 constexpr std::size_t few_wants = 256;
 constexpr std::size_t most_outstanding = 64;
 constexpr std::size_t most_ahead = 128;
+// With narrow stripes, one span has more segments than that.
+constexpr std::size_t most_ahead_in_span = 4 * most_ahead;
 constexpr std::size_t least_ahead_bytes = 64 * MiB;
 
 }  // namespace
@@ -145,9 +147,14 @@ void FrameReads::run() {
   const auto staged = [&](const Range& range) {
     return small ? setup_.staging == Staging::always : stages(range.frames);
   };
+  const auto lead_is_short = [&] {
+    return ahead.size() < most_ahead && ahead_bytes < least_ahead_bytes + 2 * consumed.sum(Clock::now());
+  };
   // A node can fetch a span in one request only if it hears at once that all of it is wanted.
   const auto span_goes_on = [&] {
-    if (ahead.empty() || !format::is_long(ahead.back().frames.segment.id.pack)) return false;
+    if (ahead.empty() || ahead.size() >= most_ahead_in_span ||
+        !format::is_long(ahead.back().frames.segment.id.pack))
+      return false;
     return format::span_hash(ahead.back().frames.segment.id) ==
            format::span_hash(coalesce(rest).frames.segment.id);
   };
@@ -173,9 +180,7 @@ void FrameReads::run() {
     if (const commit::MapStamp latest = setup_.reader.map_stamp(); std::exchange(map, latest) != latest) {
       for (auto& [range, read] : pending) setup_.reader.redirect(read);
     }
-    while (!rest.empty() && ahead.size() < most_ahead &&
-           (ahead_bytes < least_ahead_bytes + 2 * consumed.sum(Clock::now()) || span_goes_on()))
-      hint(take());
+    while (!rest.empty() && (lead_is_short() || span_goes_on())) hint(take());
     auto& [range, read] = pending.front();
     const Buffer stored = setup_.reader.finish(std::move(read));
     deliver(range, stored, small);

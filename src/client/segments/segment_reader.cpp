@@ -39,18 +39,28 @@ Status ending_of(const std::vector<commit::Record>& records) {
   return record.ending;
 }
 
-}  // namespace
-
-NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip) {
+/// Nodes that are as hard to reach as `shunned` come last.
+NodeId ranked(const Links& links, const format::SegmentId& segment, Reach shunned, std::uint32_t skip) {
   const std::uint64_t hash = format::span_hash(segment);
   const auto map = links.map();
   std::vector<std::tuple<bool, int, bool, std::uint64_t, NodeId>> ranking;
   ranking.reserve(links.size());
   for (NodeId node = 0; node < links.size(); ++node)
-    ranking.emplace_back(!links.usable(node), lag_of(*map, node), map->avoided(node), mix(hash + node), node);
+    ranking.emplace_back(links.reach(node) >= shunned, lag_of(*map, node), map->avoided(node),
+                         mix(hash + node), node);
   const auto chosen = ranking.begin() + skip % links.size();
   std::ranges::nth_element(ranking, chosen);
   return std::get<NodeId>(*chosen);
+}
+
+}  // namespace
+
+NodeId stager_of(const Links& links, const format::SegmentId& segment) {
+  return ranked(links, segment, Reach::cut, 0);
+}
+
+NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip) {
+  return ranked(links, segment, Reach::silent, skip);
 }
 
 SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const ReadMode& mode) {
@@ -69,8 +79,14 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
 }
 
 void SegmentReader::start_archived(Pending& pending) {
+  const Links& links = session_.links;
+  const format::SegmentId& segment = pending.range.segment.id;
+  start_archived(pending, pending.mode.stage ? stager_of(links, segment) : owner_of(links, segment));
+}
+
+void SegmentReader::start_archived(Pending& pending, NodeId owner) {
   const ReadMode& mode = pending.mode;
-  pending.node = owner_of(session_.links, pending.range.segment.id);
+  pending.node = owner;
   pending.from_node =
       session_.links.start(pending.node, lane_for(mode.priority),
                            protocol::ReadArchived{pending.range, mode.stage, patience_.timeout,
@@ -103,7 +119,8 @@ void SegmentReader::leave_laggard(Pending& pending) {
   const int lag = lag_of(*map, pending.node);
   if (lag == 0 || ready_within(pending.from_node, 0ms)) return;
   if (pending.mode.sharing != Sharing::always) {
-    if (lag_of(*map, owner_of(links, pending.range.segment.id)) < lag) start_archived(pending);
+    const NodeId owner = owner_of(links, pending.range.segment.id);
+    if (lag_of(*map, owner) < lag) start_archived(pending, owner);
   } else if (map->slow_parts(pending.node).link && links.prompt(links.next_usable(pending.node))) {
     start_shared(pending);
   }
@@ -119,7 +136,7 @@ Result<Buffer> SegmentReader::await_node(Pending& pending) {
 
 void SegmentReader::read_ahead(const format::SegmentRef& segment) {
   if (!evicted(segment.id.pack.txn)) return;
-  session_.links.call(owner_of(session_.links, segment.id), Lane::bulk_read,
+  session_.links.call(stager_of(session_.links, segment.id), Lane::bulk_read,
                       protocol::StageSegment{segment, patience_.timeout, true}, {},
                       [](const Result<bool>&) {});
 }

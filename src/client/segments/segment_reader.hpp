@@ -17,6 +17,9 @@ struct ReadMode {
 
 /// The node that fetches a segment from the archive, or with `skip` the ones that stand in for it.
 NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint32_t skip = 0);
+/// The owner, though it be silent just now. It stages far ahead of a reader, and another would fetch all of
+/// that again.
+NodeId stager_of(const Links& links, const format::SegmentId& segment);
 
 /// Safe on many threads.
 class SegmentReader {
@@ -59,6 +62,7 @@ class SegmentReader {
   Result<Buffer> try_buffer(const Pending& read, Millis silence);
   Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
   void start_archived(Pending& pending);
+  void start_archived(Pending& pending, NodeId owner);
   void start_shared(Pending& pending);
   /// Asks another node instead of the one that has been asked, if that one lags and the other does not.
   void leave_laggard(Pending& pending);
