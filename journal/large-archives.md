@@ -87,3 +87,19 @@ guards only packs of versions that are already pruned, after a whole check.
 
 **"Full of its own shards"** in the test of slow looks did not come again. With one of its four nodes paused as the writer starts, the stripes are narrow and the version no longer
 fits, though the message is another. That known issue is the likely cause.
+
+## A span fetched twice
+
+Under ThreadSanitizer and load, a read of 419 MB fetched 569 MB. I first blamed a false verdict of slowness, but the logs had none. A reader suspects a node after half a second of
+silence, and for 2 s it took another for the owner. That one staged the same span. Six reads, with one of four nodes paused for 0.62 s in every 2.8 s:
+
+| | MB fetched | `GET`s |
+|---|---|---|
+| Before | 419, 419, 427, 441, 511 and 521 | 305 to 512 |
+| Now | 419 each time | 273 to 304 |
+
+Staging now moves only by the map, or when a connection breaks. A read that silence has failed still gets a stand-in, but only until the owner is heard, so a longer pause can cost
+some segments twice. A longer wait for owners was dropped on paper: reads with a short timeout would have had no stand-in.
+
+The same runs showed that a span of narrow stripes has more than the 128 segments that a reader hinted ahead. A slow reader hinted the rest one by one, and made up to 498 `GET`s.
+It now hints a span to its end.
