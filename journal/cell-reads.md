@@ -49,6 +49,27 @@ at most three for each read so far. That was not timed by itself, and does nothi
 
 Nothing here has run on many machines, where the p99 was 0.57 s. There, 8 readers pay for 512 handshakes, but their share of that time is not known.
 
+## On an idle machine, the turns cost stall
+
+16 nodes, TLS, 32 EPYC cores. Each pair ran in turn, and the disk grew slower from run to run. Seconds, unless a row says ms.
+
+| | 16605ac | b2b7211, with the turns and all other work since |
+|---|---|---|
+| 3 GB of mesh on the disk, two readers: stall | 0.78, 0.89, 0.91 | 1.01, 1.09, 1.13 |
+| A cell's p99, ms | 20, 18, 32 | 14, 12, 14 |
+| Its restart | 0.60, 0.57, 0.62 | 0.66, 0.65, 0.79 |
+| 8 GB of random bytes in memory, no readers: stall | 3.29, 1.09, 1.15 | 1.17, 1.15, 1.15 |
+| 2 GB of mesh from 512 ranks, likewise | 0.67, 0.42, 0.44 | 0.42, 0.42, 0.43 |
+| 8 KiB on 8 ranks: median and worst, ms | 10.4, 9.8, 11.0; 50, 70, 55 | 8.3, 7.0, 8.4; 25, 22, 24 |
+
+| The first job, five more pairs | With the turns | Without |
+|---|---|---|
+| Stall | 1.03, 1.04, 1.06, 1.16, 1.37 | 0.89, 0.96, 1.05, 1.15, 1.29 |
+| p99, ms | 18, 13, 16, 15, 15 | 15, 21, 20, 18, 21 |
+
+The stall was shorter without them in every pair, by 1 to 14%, though the ranges overlap. The stall comes first, so the division and the turns were taken out again; 01a7562 has their code.
+The readers' changes stay. The turns may not explain all of the first table's difference, and that pair was not run again.
+
 ## Wrong guesses
 
 - That a bound for each device would be enough. An exact one, the `flock`, halved the median and left the p99 at 13 ms.

@@ -3,15 +3,20 @@
 
 #include <algorithm>
 
+#include "base/config.hpp"
+#include "base/ids.hpp"
 #include "base/threads.hpp"
-#include "node/common/neighbours.hpp"
 
 namespace cairn::node {
 
 /// One for each core that this thread may use, since they do the cipher, the checksums and the copies from
 /// sockets. Nodes on one host divide its cores, as more threads than cores only cost more wake-ups.
 inline unsigned network_threads(const ClusterConfig& config, NodeId self) {
-  return std::clamp(usable_cores() / nodes_on_host(config, self), 2U, 16U);
+  const auto others =
+      std::ranges::count_if(config.nodes, [&own = config.nodes[self]](const NodeConfig& node) {
+        return &node != &own && !node.retired && node.address.host == own.address.host;
+      });
+  return std::clamp<long>(usable_cores() / (others + 1), 2, 16);
 }
 
 }  // namespace cairn::node

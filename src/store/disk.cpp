@@ -105,8 +105,6 @@ class PosixHandle final : public Handle {
     }
   }
 
-  void limit_turns(std::size_t bytes) override { turn_bytes_ = std::min(bytes, transfer_bytes); }
-
   void truncate(std::uint64_t size) override {
     const DiskCall call;
     if (::ftruncate(file_.get(), static_cast<off_t>(size)) != 0) fail_on("truncate", path_);
@@ -121,9 +119,9 @@ class PosixHandle final : public Handle {
   }
 
  private:
-  std::vector<iovec> next_turn(std::span<const ByteView> pieces, std::size_t skip) const {
+  static std::vector<iovec> next_turn(std::span<const ByteView> pieces, std::size_t skip) {
     std::vector<iovec> turn;
-    std::size_t room = turn_bytes_;
+    std::size_t room = transfer_bytes;
     for (const ByteView piece : pieces) {
       const std::size_t size = std::min(piece.size() - skip, room);
       turn.push_back({const_cast<std::byte*>(piece.data()) + skip, size});
@@ -137,7 +135,6 @@ class PosixHandle final : public Handle {
   fs::path path_;
   Descriptor file_;
   bool direct_;
-  std::size_t turn_bytes_ = transfer_bytes;
 };
 
 /// Goes by path, never by a descriptor of the folder, so a folder that was moved away counts as gone.

@@ -50,8 +50,6 @@ class Handle {
   virtual std::size_t read(ByteSpan out, std::uint64_t offset) = 0;
   /// Writes the pieces end to end. A failure may leave any part of them.
   virtual void write(std::span<const ByteView> pieces, std::uint64_t offset) = 0;
-  /// Later writes give the device at most this much at a time.
-  virtual void limit_turns(std::size_t bytes) = 0;
   virtual void truncate(std::uint64_t size) = 0;
   virtual void sync() = 0;
 };

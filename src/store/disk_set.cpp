@@ -62,7 +62,7 @@ void add_to(TxnUsage& sum, const TxnUsage& part) {
 }  // namespace
 
 DiskSet::DiskSet(const std::vector<fs::path>& folders, std::uint64_t capacity_bytes,
-                 std::uint64_t scrub_bytes_per_s, unsigned sharers) {
+                 std::uint64_t scrub_bytes_per_s) {
   create_distinct(folders);
   const std::vector<double> weights = weights_of(folders);
   const double total = std::reduce(weights.begin(), weights.end());
@@ -70,7 +70,7 @@ DiskSet::DiskSet(const std::vector<fs::path>& folders, std::uint64_t capacity_by
   for (std::size_t disk = 0; disk < folders.size(); ++disk) {
     const auto part =
         static_cast<std::uint64_t>(static_cast<double>(capacity_bytes) * (weights[disk] / total));
-    const StoreOptions options{folders[disk], part, scrub_bytes_per_s, sharers};
+    const StoreOptions options{folders[disk], part, scrub_bytes_per_s};
     opening.push_back(
         std::async(std::launch::async, [options] { return std::make_unique<ShardStore>(options); }));
   }

@@ -15,7 +15,7 @@ class DiskSet {
   /// Divides the capacity among the folders by the sizes of their file systems. One that cannot be opened is
   /// a failed disk. Throws if none can, if one is of a newer format, or if two are the same.
   DiskSet(const std::vector<std::filesystem::path>& folders, std::uint64_t capacity_bytes,
-          std::uint64_t scrub_bytes_per_s, unsigned sharers = 1);
+          std::uint64_t scrub_bytes_per_s);
   /// For tests.
   explicit DiskSet(std::vector<std::unique_ptr<ShardStore>> disks);
   ~DiskSet();

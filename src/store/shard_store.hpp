@@ -23,7 +23,6 @@ struct StoreOptions {
   std::filesystem::path folder;
   std::uint64_t capacity_bytes = 0;  ///< The files in the folder never take more.
   std::uint64_t scrub_bytes_per_s = 0;
-  unsigned sharers = 1;  ///< The nodes that may be writing to this device.
 };
 
 struct TxnUsage {

@@ -28,7 +28,7 @@ struct State {
 
   std::mutex mutex;  ///< Guards all below, and every File.
   Holdings holdings{tuning};
-  Throttle throttle{tuning, options.sharers};
+  Throttle throttle{tuning};
   std::uint64_t ceiling_bytes = 0;  ///< What the file system seems able to give, the used bytes included.
   std::size_t deletions = 0;        ///< Files that wait for the janitor.
   std::uint64_t damage = 0;

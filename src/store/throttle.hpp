@@ -8,16 +8,13 @@ namespace cairn::store {
 /// those of any other node on that device. So the allowance is what the device writes in a harmless time, or
 /// the usual one if that is more. And while small reads come, it shrinks for as long as writes take several
 /// times what they do on an idle device: then they are only queueing, and fewer lose no speed.
-/// Nodes that may share the device meet their first reader with a part of the usual allowance each, and cut
-/// even one record's write down to that part. See journal/cell-reads.md.
 class Throttle {
  public:
   static constexpr std::uint64_t usual_bytes = 4 * MiB;
 
-  explicit Throttle(const Tuning& tuning, unsigned sharers = 1)
+  explicit Throttle(const Tuning& tuning)
       : batch_bytes_(tuning.batch_bytes),
         most_(tuning.lanes * batch_bytes_),
-        part_(std::max(usual_bytes / sharers, least_bytes)),
         bytes_(std::min(usual_bytes, most_)) {}
 
   std::uint64_t bytes() const { return bytes_; }
@@ -25,13 +22,7 @@ class Throttle {
   std::uint64_t write_bytes() const {
     return std::min({std::max(bytes_, usual_bytes) / 4, bytes_, batch_bytes_});
   }
-  /// How much of one write the device may have at a time.
-  std::uint64_t turn_bytes() const { return round_up(std::max(bytes_, part_), page_bytes); }
-
-  void note_small_read(Instant now) {
-    if (now >= readers_until_ && part_ < usual_bytes) bytes_ = std::min(bytes_, part_);
-    readers_until_ = now + reader_memory;
-  }
+  void note_small_read(Instant now) { readers_until_ = now + reader_memory; }
 
   /// `in_flight` is what all writes had as this one began, itself included.
   void note_write(std::uint64_t bytes, std::uint64_t in_flight, Instant began, Instant now) {
@@ -58,7 +49,6 @@ class Throttle {
 
   const std::uint64_t batch_bytes_;
   const std::uint64_t most_;
-  const std::uint64_t part_;
   std::uint64_t bytes_;
   Seconds idle_byte_time_ = Seconds::max();
   Instant readers_until_;

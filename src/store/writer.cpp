@@ -230,7 +230,6 @@ std::function<void()> Writer::prepare_write(File& file, Puts batch) {
   lane->writing_bytes = file.end - offset;
   lane->used_bytes = state_.holdings.used_bytes();
   lane->in_flight_bytes = writing_bytes_ += lane->writing_bytes;
-  lane->turn_bytes = state_.throttle.turn_bytes();
   if (file.end >= state_.tuning.file_bytes) state_.holdings.close(file);
 
   return [this, lane, batch = std::move(batch), offset, create = file.created == Instant::max()] {
@@ -256,7 +255,6 @@ void Writer::write(const std::shared_ptr<Lane>& lane, const Puts& batch, std::ve
   auto error = error_of([&] {
     const Access access = create ? Access::create : Access::write;
     if (!lane->handle) lane->handle = state_.disk->open(file.name.text(), access);
-    lane->handle->limit_turns(lane->turn_bytes);
     lane->handle->write(StoredRecords(std::move(records), file.name, offset).pieces, offset);
   });
   const Instant ended = Clock::now();

@@ -47,7 +47,6 @@ class Writer {
     std::uint64_t writing_bytes = 0;
     std::uint64_t used_bytes = 0;       ///< Of the store, as that write began.
     std::uint64_t in_flight_bytes = 0;  ///< Of all writes, likewise.
-    std::uint64_t turn_bytes = 0;       ///< The throttle's, likewise.
     Puts syncing;                       ///< They wait for the syncs that are under way.
     unsigned syncs_left = 0;            ///< A new file and its folder are synced side by side.
     std::optional<DiskError> sync_error;

@@ -1,7 +1,5 @@
 #include "node/common/resources.hpp"
 
-#include "node/common/neighbours.hpp"
-
 namespace cairn::node {
 namespace {
 
@@ -29,8 +27,7 @@ Resources::Resources(const ClusterConfig& cluster, NodeId node)
     : config(cluster),
       self(node),
       archive(archive::open(config.archive)),
-      store(shard_folders(own()), own().capacity_bytes, config.scrub_bytes_per_s,
-            nodes_on_host(config, self)),
+      store(shard_folders(own()), own().capacity_bytes, config.scrub_bytes_per_s),
       session(config.for_nodes(), 2) {}
 
 }  // namespace cairn::node

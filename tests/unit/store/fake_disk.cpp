@@ -60,8 +60,6 @@ class FakeDisk::FakeHandle final : public Handle {
     }
   }
 
-  void limit_turns(std::size_t) override {}
-
   void truncate(std::uint64_t size) override {
     disk_.check(Op::truncate, name_);
     const std::lock_guard lock(disk_.mutex_);

@@ -2,8 +2,6 @@
 #include <sched.h>
 #include <sys/mount.h>
 
-#include <fstream>
-
 #include "base/file.hpp"
 #include "unit/store/support.hpp"
 
@@ -59,23 +57,6 @@ struct RealDisk : testing::Test {
 };
 
 TEST_F(RealDisk, KeepsShardsOverARestart) { expect_round_trip(); }
-
-TEST_F(RealDisk, ANodeThatSharesItCutsAWriteForAReader) {
-  const auto write_calls = [] {
-    std::ifstream counts("/proc/self/io");
-    std::uint64_t count = 0;
-    for (std::string name; counts >> name >> count && name != "syscw:";) {
-    }
-    return count;
-  };
-  ShardStore store({.folder = folder, .capacity_bytes = 256 * MiB, .sharers = 15});
-  ASSERT_EQ(put(store, shard(1, 0), 100), Errc::ok);
-  ASSERT_TRUE(serves(store, shard(1, 0), 100));
-  const std::uint64_t before = write_calls();
-  ASSERT_EQ(put(store, shard(2, 0), 2 * MiB), Errc::ok);
-  EXPECT_GE(write_calls() - before, 8U);
-  EXPECT_TRUE(serves(store, shard(2, 0), 2 * MiB));
-}
 
 TEST_F(RealDisk, RunsWhereDirectIoIsRefused) {
   if (!mount_root("ramfs", "")) GTEST_SKIP() << "mounting is not allowed";

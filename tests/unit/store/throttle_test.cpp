@@ -47,27 +47,5 @@ TEST_F(Throttling, ADeviceThatIsAlwaysSlowKeepsItsDepth) {
   EXPECT_EQ(throttle.bytes(), all);
 }
 
-TEST_F(Throttling, ALoneNodeNeitherYieldsAheadNorCutsAWrite) {
-  write(500, 1ms);
-  const std::uint64_t before = throttle.bytes();
-  throttle.note_small_read(now);
-  EXPECT_EQ(throttle.bytes(), before);
-  write(10, 20ms);
-  EXPECT_EQ(throttle.turn_bytes(), all);
-}
-
-TEST_F(Throttling, NodesOfOneHostMeetAReaderWithAPartEachUntilTheDeviceProvesFast) {
-  Throttle shared(Tuning{}, 16);
-  EXPECT_EQ(shared.turn_bytes(), all);
-  shared.note_small_read(now);
-  EXPECT_EQ(shared.bytes(), all / 16);
-  EXPECT_EQ(shared.turn_bytes(), all / 16);
-  for (int i = 0; i < 100; ++i, now += 1ms) {
-    shared.note_small_read(now);
-    shared.note_write(MiB, MiB, now, now + 1ms);
-  }
-  EXPECT_EQ(shared.turn_bytes(), all);
-}
-
 }  // namespace
 }  // namespace cairn::store
