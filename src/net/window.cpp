@@ -19,6 +19,7 @@ void Window::acquire(std::size_t bytes, Priority priority, Granted granted, Owne
   Client& asking = client_named(client);
   const Class kind = priority == Priority::background ? background : lagging ? laggard : foreground;
   asking.waiting[kind].push_back({std::max<std::size_t>(bytes, 1), std::move(granted)});
+  lines_[kind].waiting += asking.waiting[kind].back().bytes;
   join_lines(asking);
   grant(lock);
 }
@@ -50,6 +51,13 @@ bool Window::poll() {
 std::size_t Window::size() const {
   const std::lock_guard lock(mutex_);
   return limit_.bytes();
+}
+
+std::size_t Window::backlog() const {
+  const std::lock_guard lock(mutex_);
+  std::size_t bytes = 0;
+  for (const Class kind : {foreground, laggard}) bytes += lines_[kind].waiting + lines_[kind].outstanding;
+  return bytes;
 }
 
 Window::Client& Window::client_named(Owner name) {
@@ -140,6 +148,7 @@ void Window::grant(std::unique_lock<std::mutex>& lock) {
       client.waiting[*kind].pop_front();
       line.ready.pop_front();
       client.in_line[*kind] = false;
+      line.waiting -= next.bytes;
       line.outstanding += next.bytes;
       client.outstanding += next.bytes;
       join_lines(client);

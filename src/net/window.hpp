@@ -69,6 +69,8 @@ class Window : public std::enable_shared_from_this<Window> {
   bool poll();
   /// A turn is granted while fewer bytes than this are on their way.
   std::size_t size() const;
+  /// The bytes that wait for a turn or are on their way, background work apart.
+  std::size_t backlog() const;
 
  private:
   enum Class : std::uint8_t { foreground, laggard, background, classes };
@@ -92,6 +94,7 @@ class Window : public std::enable_shared_from_this<Window> {
   /// link idle meanwhile.
   struct Line {
     std::deque<Client*> ready;  ///< Those with a waiter in this class, unless their own limit holds it back.
+    std::size_t waiting = 0;
     std::size_t outstanding = 0;
   };
 

@@ -38,6 +38,8 @@ struct NodeView {
   SlowParts slow;
   bool evicting = false;  ///< Its puts have lately begun to wait for a look in the archive.
   bool needed = false;    ///< It is slow, but the buffer is too full to do without its room.
+  /// The percentage of its wide stripes that writers make without it, so that it ends with the others.
+  std::uint8_t relief = 0;
 
   bool operator==(const NodeView&) const = default;
 };

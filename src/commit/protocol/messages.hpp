@@ -360,6 +360,7 @@ struct NodeFacts {
   Evicting evicting;
   Paces paces;
   SlowParts slow;  ///< By its own judgement.
+  Intake intake;
 
   /// Changes when shards are found bad that may be an open version's.
   std::uint64_t open_damage() const { return damage - committed_damage; }
