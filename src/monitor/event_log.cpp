@@ -31,10 +31,13 @@ void log_one(const event::Changed& changed) {
     case State::open:
     case State::finished:
       return log_version(info, "open", record, {{"ranks", record.ranks}});
-    case State::committed:
-      return log_version(
-          info, "commit", record,
-          sizes_and(record, {"stall_s", "arrival_s", "room_wait_s", "commit_s", "last_rank", "last_host"}));
+    case State::committed: {
+      Json fields =
+          sizes_and(record, {"stall_s", "arrival_s", "room_wait_s", "commit_s", "last_rank", "last_host"});
+      const auto now = std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch());
+      fields["catalog_s"] = seconds(between(record.times.decided, now));
+      return log_version(info, "commit", record, fields);
+    }
     case State::persisted:
       if (record.loss) return;
       return log_version(info, "persist", record, sizes_and(record, {"drain_s"}));

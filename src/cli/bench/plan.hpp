@@ -107,6 +107,7 @@ struct Tally {
   Stamp first_start = std::numeric_limits<Stamp>::max();
   Stamp last_return = 0;  ///< From commit_async.
   Stamp last_finish = 0;  ///< WriteStats::finished.
+  Stamp first_end = std::numeric_limits<Stamp>::max();
   Stamp last_end = 0;
   std::uint64_t most_room_wait_ns = 0;
   std::uint64_t most_memory_bytes = 0;
@@ -126,6 +127,7 @@ struct Tally {
     first_start = std::min(first_start, other.first_start);
     last_return = std::max(last_return, other.last_return);
     last_finish = std::max(last_finish, other.last_finish);
+    first_end = std::min(first_end, other.first_end);
     last_end = std::max(last_end, other.last_end);
     most_room_wait_ns = std::max(most_room_wait_ns, other.most_room_wait_ns);
     most_memory_bytes = std::max(most_memory_bytes, other.most_memory_bytes);

@@ -127,6 +127,7 @@ class Rank {
     } else {
       stats = transaction.commit();
     }
+    tally.first_end = stamp_now(order.clock_offset);
     tally.background_cpu_ns = std::max(background_cpu_ns(), background_before) - background_before;
     tally.spooled_bytes = stats.spooled_bytes;
     tally.blocked_by = stats.blocked_by;

@@ -90,6 +90,8 @@ Json summarise(const Plan& plan, const Measurements& seen) {
   out["room_wait_s"] = each_version([](const auto& one) { return seconds(one.tally.most_room_wait_ns); });
   out["commit_s"] =
       each_version([](const auto& one) { return between(one.tally.last_finish, one.tally.last_end); });
+  out["verdict_s"] =
+      each_version([](const auto& one) { return between(one.tally.first_end, one.tally.last_end); });
   const auto blocked = [](const auto& one) { return between(one.tally.first_start, one.tally.last_return); };
   out["blocked_s"] = each_version(blocked, plan.async);
   out["lost_s"] = each_version(

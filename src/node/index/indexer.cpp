@@ -4,6 +4,7 @@
 
 #include "client/segments/open_index.hpp"
 #include "commit/protocol/holding_set.hpp"
+#include "monitor/log.hpp"
 #include "node/index/inheritance.hpp"
 #include "node/index/merge.hpp"
 #include "node/index/ranges.hpp"
@@ -16,6 +17,23 @@ using client::Lane;
 
 constexpr Millis patience = 2s;
 constexpr std::uint64_t short_list_bytes = 64 * KiB;
+
+/// Times the phases of a build, for the log.
+class Phases {
+ public:
+  void end(const char* name) {
+    const Instant now = Clock::now();
+    fields_[name] = std::chrono::duration<double>(now - std::exchange(began_, now)).count();
+  }
+  void log(monitor::Json sizes) const {
+    sizes.update(fields_);
+    monitor::log_event(spdlog::level::info, "index", sizes);
+  }
+
+ private:
+  Instant began_ = Clock::now();
+  monitor::Json fields_;
+};
 
 struct Top {
   format::FrameRef root;
@@ -128,8 +146,10 @@ std::shared_ptr<Indexer::Order> Indexer::order(NodeId builder, const BuildRange&
 commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop_token& stop) {
   client::Links& links = node_.links();
   client::SegmentReader reader(node_.session, {base_patience, stop});
+  Phases phases;
   commit::HoldingSet holdings;
   const std::vector<BuildRange> ranges = plan_ranges(node_, task, reader, holdings);
+  phases.end("keys_s");
   std::optional<PageWriter> pages(std::in_place, node_, memory_, task.txn, task.nonces, stop);
   std::vector<BuiltRange> parts;
   std::vector<std::shared_ptr<Order>> orders;
@@ -167,6 +187,7 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
     return anew;
   };
   await_all(&Order::merged);
+  phases.end("merge_s");
   Top top = join_ranges(task, parts, reader, *pages);
   BuiltRange own;
   if (await_all(&Order::stored)) {
@@ -175,7 +196,11 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
     top = join_ranges(task, parts, reader, *pages);
   }
   pages->finish(own);
+  phases.end("store_s");
   check_boxes(task.txn, top.root, std::move(top.suspects));
+  phases.end("check_s");
+  if (!task.sources.empty())
+    phases.log({{"entries", task.entries}, {"ranges", ranges.size()}, {"homes", task.sources.size()}});
   holdings.add(own.holdings);
   for (const BuiltRange& part : parts) {
     holdings.add(part.holdings);
