@@ -84,7 +84,18 @@ No wait can rule out a pause within the step, and allowing for one would excuse 
 | 28e45a4 | `.ci/run`, beside other builds and tests at a load of 60 to 380 | 36 | 43,500 | Failed | One by chance, of 4,029 system tests: see below. Five always: a module's name in mypy, findings of clang-tidy, two unit tests that expected the log's format 2, a flag in an example of `exec --help`, and Open MPI's own use of zlib in `exec.sh` |
 | 2b07440 | `.ci/run`, beside the recorded check and small builds | Stopped after 20, with about three quarters of the system tests done | | Failed | One by chance: the timer that looks for deaths met a half-made `Cluster`, which then failed all of that worker's tests under ASan. Two always: clang-tidy had no flags for a new file, and `modelled_samples` failed in every other depth of folder, as libstdc++ grows a path with an inexact product |
 | 3d70751 | `.ci/run`, for 17 minutes beside the recorded check | 25 | | Failed | One by chance, a race in the product: `test_in_an_outage_writers_are_refused…` got exit 6 for 5. Shards that had waited 8 s for room were dropped just before the verdict came, and the sender took those 8 s for silence. It now waits anew |
-| 85ce34c | `.ci/run`, beside other builds and tests at a load of up to 320 | 39 | | Failed | Eight tests, and a unit test's rig that read past its end. Two tests were outdated, by the repair of open versions and by overtaking. Five met the new handling of slow nodes or placing anew; their causes are in those entries. `test_a_command_that_one_rank_starts…` needs a writer to be admitted within 200 ms, and under TSan one was not; it is unchanged |
+| 85ce34c | `.ci/run`, beside other builds and tests at a load of up to 320 | 39 | | Failed | Eight tests, and a unit test's rig that read past its end. Two tests were outdated, by the repair of open versions and by overtaking. Five met the new handling of slow nodes or placing anew; their causes are in those entries. `test_a_command_that_one_rank_starts…` needs a writer to be admitted within 200 ms, and under TSan one was not; it is unchanged. The release build's `commit_test` spun for 53 minutes, probably from that rig. CTest now ends a program after 20 |
+| 16605ac | `.ci/run` on an idle machine | 24 | | Passed | |
+| f79659a | `.ci/run`, beside the recorded check | 27 | 46,600 | Passed | |
+| f79659a | `.ci/run` on an idle machine | 26 | | Failed | One by chance: TSan reported a race in `store_test`. See below |
+
+**The race that was none.** A file and its folder are synced side by side. Both syncs failed, and one thread left a copy of its error for the other. Copies of a `std::runtime_error` share their
+message, and libstdc++ counts the owners in code that is built without TSan. So it saw one thread read the text and the other delete it, with no order between them. Ten lines repeat that every time, and
+so does any exception that passes through a `std::future` whose promise outlives the `catch`. We have a dozen such futures, so moving this one error, as we now do, leaves the kind.
+Wrapping the destructors to tell TSan of the count needs a lock, whose order would hide real races. So `tests/tsan.supp` names the two functions that free an exception. A planted race in a `catch` is still reported,
+and ASan still sees an exception that is used after its end.
+
+`test_a_command_that_one_rank_starts…` checks the message of a command that times out while it waits for a rank. Its timeout of 200 ms could come before the store had answered at all, and then rightly gave another message. It is now 5 s.
 
 `Base.InheritsReplacesAndErasesWithoutStoringAgain` found its version not buffered, under TSan. The runs of earlier tests on that file's cluster count as active for an hour, and
 their 560 MiB asked for more room ahead than it has. So a base left the buffer as soon as it was persisted, and a slow test saw that. The cause is inferred from those sizes, as the nodes' logs were gone.

@@ -8,6 +8,7 @@ cores=$1 workers=$2 preset=$3
 CAIRN_MINIO=$(scripts/install-minio.sh)
 export CAIRN_MINIO
 [[ -n $CAIRN_MINIO ]] || export GTEST_FILTER='-*Minio*:RealS3.*'
+export TSAN_OPTIONS="suppressions='$PWD/tests/tsan.supp'"
 
 suite() {
   local TIMEFORMAT="time    $1: %0R s, %0U + %0S core-seconds"
@@ -30,7 +31,8 @@ beside() {
   ((cores >= 8)) || wait
 }
 
-beside suite unit ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error
+beside suite unit ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error \
+  --timeout 1200
 # Other compilers and languages cannot load a library that needs a sanitizer's runtime.
 [[ $preset != release ]] || beside installed_and_known_bugs
 suite system /usr/bin/python3 -m pytest tests/system -n "$workers" --dist loadgroup \

@@ -315,7 +315,7 @@ void Writer::sync(const std::shared_ptr<Lane>& lane, bool folder) {
 
   Puts group;
   const Guard guard(state_);
-  if (error && (!lane->sync_error || ends_disk(*error))) lane->sync_error = error;
+  if (error && (!lane->sync_error || ends_disk(*error))) lane->sync_error = std::move(error);
   if (--lane->syncs_left > 0) return;
   error = std::exchange(lane->sync_error, {});
   group = std::exchange(lane->syncing, {});

@@ -61,7 +61,7 @@ def test_one_of_several_may_say_that_it_writes_alone(shared: Cluster, run: str, 
 def test_a_command_that_one_rank_starts_names_the_cause(shared: Cluster, run: str, tmp_path: Path) -> None:
     (tmp_path / "file").write_text("state")
     failed = [under(shared, MPIRUN_RANK, "save", run, 1, tmp_path, "--deadline", "200ms").finish(ABORTED),
-              under(shared, MPIRUN_RANK, "save", run, 2, tmp_path, "--timeout", "200ms").finish(UNAVAILABLE),
+              under(shared, MPIRUN_RANK, "save", run, 2, tmp_path, "--timeout", "5s").finish(UNAVAILABLE),
               under(shared, {"PMI_RANK": "0", "PMI_SIZE": "2"}, "save", run, 3, tmp_path).finish(BAD_USAGE)]
     under(shared, MPIRUN_RANK, "save", run, 4, tmp_path, "--ranks", 1, "--take-over").finish()
     assert shared.run("get", run, 4, "file").text == "state"
