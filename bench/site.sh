@@ -5,15 +5,16 @@ set -euo pipefail
 
 usage() {
   cat >&2 <<'TEXT'
-Usage: site.sh ROLE --buffers H1,H2,... --archive HOST --folder PATH --secret FILE [OPTIONS]
+Usage: site.sh ROLE --buffers H1,H2,... --archive H1,H2,... --folder PATH --secret FILE [OPTIONS]
 
-  archive    runs the object service on HOST. Start it first.
+  archive I  runs an object service on the Ith of --archive. Start these first. With several, each
+             node reaches them through archive_router.py, which must lie beside this script
   node I     runs buffer node I, on the Ith of --buffers
   client     only writes PATH/cluster.toml, which clients take as their configuration
 
   --secret FILE        32 or more random letters and digits, the same on every host
   --capacity SIZE      of each node [4GiB]
-  --archive-rate N     bytes a second [no cap]
+  --archive-rate N     bytes a second, for each service [no cap]
   --archive-latency MS before each reply [0]
   --archive-folder DIR where the objects go [PATH/archive]
   --tls WHEN           on or off. The object service has no TLS either way [on]
@@ -23,7 +24,7 @@ TEXT
 
 role=${1:-} number='' capacity=4GiB rate=0 latency=0 buffers='' archive='' folder='' secret_file='' objects='' tls=on
 shift || usage
-if [[ $role == node ]]; then
+if [[ $role != client ]]; then
   number=${1:-}
   shift || usage
 fi
@@ -45,12 +46,17 @@ done
 [[ $# == 0 && $buffers && $archive && $folder == /* && $secret_file ]] || usage
 
 secret=$(<"$secret_file")
+IFS=, read -ra services <<<"$archive"
 endpoint=http://$archive:7430
+if ((${#services[@]} > 1)); then
+  endpoint=http://127.0.0.1:7431
+  [[ $role == client ]] || setpriv --pdeathsig TERM "$(dirname "$0")/archive_router.py" 7431 "${services[@]/%/:7430}" &
+fi
 export AWS_ACCESS_KEY_ID=cairn AWS_SECRET_ACCESS_KEY=$secret
 umask 077
 mkdir -p "$folder"
 {
-  printf 'cluster = "bench-%s"\nsecret = "%s"\ntls = "%s"\n' "$archive" "$secret" "$tls"
+  printf 'cluster = "bench-%s"\nsecret = "%s"\ntls = "%s"\n' "${services[0]}" "$secret" "$tls"
   printf '[archive]\nurl = "s3://cairn"\nendpoint = "%s"\ntls = "off"\n' "$endpoint"
   IFS=, read -ra hosts <<<"$buffers"
   for i in "${!hosts[@]}"; do
@@ -63,13 +69,14 @@ case $role in
     objects=${objects:-$folder/archive}
     mkdir -p "$objects/cairn"
     # `cairn init` starts the archive's log. Its own configuration, with another secret, is not used.
-    (
+    ((number > 0)) || (
       scratch=$(mktemp -d)
       trap 'rm -r "$scratch"' EXIT
       cairn init "$scratch" --hosts "$buffers" --folder "$folder" --capacity 1TB --archive s3://cairn \
         --archive-endpoint "$endpoint" --archive-tls off >/dev/null
     ) &
-    exec cairn-object-service --folder "$objects" --listen "$archive:7430" --rate "$rate" --latency-ms "$latency"
+    exec cairn-object-service --folder "$objects" --listen "${services[number]}:7430" --rate "$rate" \
+      --latency-ms "$latency"
     ;;
   node) exec cairn node --config "$folder/cluster.toml" --node "$number" ;;
   client) ;;
