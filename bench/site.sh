@@ -14,7 +14,7 @@ Usage: site.sh ROLE --buffers H1,H2,... --archive H1,H2,... --folder PATH --secr
 
   --secret FILE        32 or more random letters and digits, the same on every host
   --capacity SIZE      of each node [4GiB]
-  --archive-rate N     bytes a second, for each service [no cap]
+  --archive-rate N     bytes a second [no cap]
   --archive-latency MS before each reply [0]
   --archive-folder DIR where the objects go [PATH/archive]
   --tls WHEN           on or off. The object service has no TLS either way [on]
@@ -50,7 +50,10 @@ IFS=, read -ra services <<<"$archive"
 endpoint=http://$archive:7430
 if ((${#services[@]} > 1)); then
   endpoint=http://127.0.0.1:7431
-  [[ $role == client ]] || setpriv --pdeathsig TERM "$(dirname "$0")/archive_router.py" 7431 "${services[@]/%/:7430}" &
+  router=("$(dirname "$0")/archive_router.py" 7431 "${services[@]/%/:7430}")
+  [[ $role$number != archive0 ]] || router+=(--keep-cap "$rate")
+  [[ $role == client ]] || setpriv --pdeathsig TERM "${router[@]}" &
+  rate=0
 fi
 export AWS_ACCESS_KEY_ID=cairn AWS_SECRET_ACCESS_KEY=$secret
 umask 077
