@@ -43,6 +43,22 @@ struct OpenStatus {
   std::vector<AwaitedRanks> awaited;  ///< The 16 that have been idle longest.
 };
 
+/// What runs take. Quotas go by the same figures.
+struct Usage {
+  /// The room of open and unpersisted versions, so with parity. Persisted data can be evicted, and is free.
+  std::uint64_t buffer_bytes = 0;
+  std::uint64_t archive_bytes = 0;   ///< What readable versions store, from their commits on.
+  std::uint64_t draining_bytes = 0;  ///< The part of that in versions that are not yet persisted.
+};
+
+struct PrefixUsage {
+  std::string prefix;  ///< Empty for all runs.
+  std::uint64_t runs = 0;
+  Usage usage;
+  std::optional<std::uint64_t> buffer_quota;
+  std::optional<std::uint64_t> archive_quota;
+};
+
 struct RunStatus {
   std::string run;
   std::string job;             ///< Its owner.
@@ -52,6 +68,7 @@ struct RunStatus {
   std::optional<VersionId> newest_persisted;
   VersionTimes times;            ///< Of the newest committed version.
   Millis oldest_unpersisted{0};  ///< How long ago that one committed.
+  Usage usage;
 };
 
 /// An unpersisted version that is not known to have all its shards.
@@ -105,6 +122,8 @@ struct Activity {
   std::vector<OpenStatus> open;         ///< The oldest first.
   std::vector<Exposure> exposed;        ///< The worst, up to `most_exposed`.
   std::vector<TimelineEntry> timeline;  ///< In the order of opening.
+  /// All runs, their top folders and the prefixes of quotas: the largest, as many as runs are asked for.
+  std::vector<PrefixUsage> prefixes;
 };
 
 struct NodeStatus {

@@ -14,6 +14,7 @@
 #include "commit/room/archive_loss.hpp"
 #include "commit/versions/loss.hpp"
 #include "commit/versions/next_id.hpp"
+#include "commit/versions/quotas.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -165,6 +166,12 @@ struct Answerer : Lookups {
     return {.advice = advise(state, versions, drain.pace(), drain.in_outage(), query.run, query.bytes)};
   }
 
+  Answer operator()(const query::ListUsage& query) const {
+    return list_usage(ledger, versions, caller, query);
+  }
+  Answer operator()(const query::Quotas&) const { return {.quotas = quotas_for(ledger, caller)}; }
+  Answer operator()(const query::SetQuota& query) { return set_quota(state.ledger, query.quota), Answer{}; }
+
   Answer operator()(const query::Enlist& query) { return enlist(state, query), Answer{}; }
   Answer operator()(const query::Retire& query) { return dismiss(state, versions, query.nodes), Answer{}; }
 
@@ -190,9 +197,7 @@ struct Answerer : Lookups {
     plans.repair.open().describe(versions, answer.health);
     plans.sweep.describe(answer.health);
     plans.strays.describe(answer.health);
-    answer.health.activity =
-        overview(state, versions, plans.drain, plans.repair, query.lists,
-                 [this](const std::string& run) { return caller.allows(Access::read, run); });
+    answer.health.activity = overview(state, versions, plans.drain, plans.repair, query.lists, caller);
     plans.turnover.describe(answer.health);
     return {.health = redact(std::move(answer.health), caller)};
   }

@@ -5,6 +5,7 @@
 
 #include "commit/ledger/line.hpp"
 #include "commit/room/room.hpp"
+#include "commit/versions/quotas.hpp"
 #include "commit/versions/waiting.hpp"
 
 namespace cairn::commit {
@@ -112,17 +113,34 @@ void add_runs(Activity& activity, const CoordinatorState& state, const OpenVersi
   std::ranges::partial_sort(runs, runs.begin() + listed, std::greater(), recency);
   for (const Cursor& run : runs | std::views::take(listed))
     activity.runs.push_back(status_of(state, run.record().run));
+  for (RunStatus& run : activity.runs)
+    run.usage = usage_of(state.ledger, versions, state.ledger.run(run.run));
   count_unpersisted(state, activity.runs);
   activity.timeline =
       timeline_of(state.ledger, versions, std::move(runs), std::min(options.timeline, most_in_timeline));
 }
 
+std::vector<PrefixUsage> largest_prefixes(const Ledger& ledger, const OpenVersions& versions,
+                                          const Grant& caller, std::size_t most) {
+  std::vector<RunUsage> runs;
+  for (const auto& [name, run] : ledger.runs()) {
+    if (run.takes_bytes() && caller.allows(Access::read, name))
+      runs.push_back({name, usage_of(ledger, versions, run)});
+  }
+  std::vector<PrefixUsage> sums = sum_by_prefix(runs, quotas_for(ledger, caller), "");
+  std::ranges::sort(sums, {}, [](const PrefixUsage& sum) {
+    return std::pair(~(sum.usage.buffer_bytes + sum.usage.archive_bytes), std::string_view(sum.prefix));
+  });
+  sums.resize(std::min(sums.size(), most));
+  return sums;
+}
+
 }  // namespace
 
 Activity overview(const CoordinatorState& state, const OpenVersions& versions, const DrainPlan& drain,
-                  const RepairPlan& repair, const StatusOptions& options, const Visible& visible) {
+                  const RepairPlan& repair, const StatusOptions& options, const Grant& caller) {
   const Visible shown = [&](const std::string& run) {
-    return (options.run.empty() || run == options.run) && visible(run);
+    return (options.run.empty() || run == options.run) && caller.allows(Access::read, run);
   };
   const Room room = with_kept(state, survey_room(state, versions));
   const DrainPace pace = drain.pace();
@@ -137,6 +155,8 @@ Activity overview(const CoordinatorState& state, const OpenVersions& versions, c
     activity.drain.time_left.reset();
   }
   add_runs(activity, state, versions, options, shown);
+  if (options.runs > 0 && options.run.empty())
+    activity.prefixes = largest_prefixes(state.ledger, versions, caller, std::min(options.runs, most_runs));
 
   for (const auto& [txn, version] : versions.all()) {
     if (shown(version.record.run)) activity.open.push_back(explain(state, version, pace));

@@ -10,9 +10,8 @@
 
 namespace cairn::commit {
 
-/// Lists only the runs that are `visible`.
+/// Lists only the runs that the caller may read.
 Activity overview(const CoordinatorState& state, const OpenVersions& versions, const DrainPlan& drain,
-                  const RepairPlan& repair, const StatusOptions& options,
-                  const std::function<bool(const std::string& run)>& visible);
+                  const RepairPlan& repair, const StatusOptions& options, const Grant& caller);
 
 }  // namespace cairn::commit

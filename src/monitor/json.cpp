@@ -40,6 +40,7 @@ Json json_of(const RunStatus& run) {
           {"newest_persisted", or_null(run.newest_persisted)},
           {"unpersisted_versions", run.unpersisted_versions},
           {"oldest_unpersisted_s", seconds(run.oldest_unpersisted)},
+          {"usage", monitor::json_of(run.usage)},
           {"times", monitor::json_of(run.times)}};
 }
 
@@ -93,6 +94,8 @@ Json json_of(const DrainStatus& drain) {
           {"time_left_s", seconds(drain.time_left)},
           {"stalled", drain.stalled}};
 }
+
+using monitor::json_of;
 
 template <class T>
 Json array_of(const std::vector<T>& values) {
@@ -160,6 +163,20 @@ Json json_of(const VersionInfo& info) {
           {"times", json_of(info.times)}};
 }
 
+Json json_of(const Usage& usage) {
+  return {{"buffer_bytes", usage.buffer_bytes},
+          {"archive_bytes", usage.archive_bytes},
+          {"draining_bytes", usage.draining_bytes}};
+}
+
+Json json_of(const PrefixUsage& sum) {
+  Json json = {{"prefix", sum.prefix}, {"runs", sum.runs}};
+  json.update(json_of(sum.usage));
+  json["buffer_quota_bytes"] = or_null(sum.buffer_quota);
+  json["archive_quota_bytes"] = or_null(sum.archive_quota);
+  return json;
+}
+
 Json json_of(const ClusterStatus& status) {
   const Activity& activity = status.activity;
   const auto if_known = [&](Json value) { return status.coordinator ? std::move(value) : Json(); };
@@ -187,6 +204,7 @@ Json json_of(const ClusterStatus& status) {
           {"reduced_protection", array_of(activity.exposed)},
           {"run_count", activity.run_count},
           {"runs", array_of(activity.runs)},
+          {"prefixes", array_of(activity.prefixes)},
           {"timeline", array_of(activity.timeline)},
           {"nodes", array_of(status.nodes)}};
 }

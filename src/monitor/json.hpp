@@ -31,6 +31,8 @@ Json or_null(const std::optional<T>& value) {
 
 Json json_of(const VersionTimes& times);
 Json json_of(const VersionInfo& info);
+Json json_of(const Usage& usage);
+Json json_of(const PrefixUsage& sum);
 Json json_of(const ClusterStatus& status);
 
 /// One counter, over all nodes.

@@ -114,6 +114,27 @@ void add_runs(Snapshot& out, const std::vector<RunStatus>& runs) {
        [&](const RunStatus& run) { return in_seconds(between(run.times.opened, run.times.decided)); });
   each("cairn_run_oldest_unpersisted_seconds", "Since the run's oldest unpersisted version committed, or 0.",
        [](const RunStatus& run) { return seconds(run.oldest_unpersisted); });
+  each("cairn_run_buffer_bytes", "The room of the run's open and unpersisted versions.",
+       [](const RunStatus& run) { return run.usage.buffer_bytes; });
+  each("cairn_run_archive_bytes", "What the run's readable versions store.",
+       [](const RunStatus& run) { return run.usage.archive_bytes; });
+}
+
+void add_prefixes(Snapshot& out, const std::vector<PrefixUsage>& sums) {
+  const auto each = [&](const char* name, const char* help, const auto& value_of) {
+    out.family(name, help);
+    for (const PrefixUsage& sum : sums) {
+      if (const std::optional value = value_of(sum)) out.add(*value, {{"prefix", printable(sum.prefix)}});
+    }
+  };
+  each("cairn_prefix_buffer_bytes", "The room of the runs under the prefix.",
+       [](const PrefixUsage& sum) { return sum.usage.buffer_bytes; });
+  each("cairn_prefix_archive_bytes", "What those runs store.",
+       [](const PrefixUsage& sum) { return sum.usage.archive_bytes; });
+  each("cairn_prefix_buffer_quota_bytes", "The prefix's quota in the buffer. Absent if it has none.",
+       [](const PrefixUsage& sum) { return sum.buffer_quota; });
+  each("cairn_prefix_archive_quota_bytes", "The prefix's quota in the archive. Absent if it has none.",
+       [](const PrefixUsage& sum) { return sum.archive_quota; });
 }
 
 }  // namespace
@@ -182,6 +203,7 @@ std::string Metrics::render(const protocol::NodeReport& node, const commit::Heal
   if (cluster != nullptr) {
     add_cluster(out, *cluster, map);
     add_runs(out, cluster->activity.runs);
+    add_prefixes(out, cluster->activity.prefixes);
   }
   const prometheus::Serializer& serializer = prometheus::TextSerializer();
   return serializer.Serialize(out.families);

@@ -277,6 +277,11 @@ class Work : public std::enable_shared_from_this<Work> {
     return {};
   }
 
+  Step step(const commit::PauseTask&) {
+    ++world_.counts["pauses of a drain"];
+    return TaskResult{};
+  }
+
   bool doom_indexed(const commit::SweepTask& task) {
     const Index& index = world_.tiers.index(task.portion.root);
     const Errc own = read(index.segments.back());

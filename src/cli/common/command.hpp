@@ -95,6 +95,8 @@ Command watch_command();
 Command recover_command();
 Command status_command();
 Command advise_command();
+Command du_command();
+Command quota_command();
 Command credential_command();
 Command bench_command();
 

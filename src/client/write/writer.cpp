@@ -391,7 +391,7 @@ void Writer::run() {
                             nonce_,
                             {context_.options.timeout, stop_.get_token()},
                             options_.when_full == WhenFull::wait ? options_.room_wait : 0ms,
-                            [this](std::uint64_t wanted) { await_room(wanted); },
+                            [&](std::uint64_t wanted) { await_room(wanted, segments.totals().stored_bytes); },
                             gauge_,
                             [stop = stop_] { stop.request_stop(); },
                             (std::hash<std::string>()(me_.job) >> 1) + me_.rank,
@@ -445,7 +445,7 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
   };
   SortedKeys keys = sorted();
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
-  await_room(segments.totals().footprint + keys.bytes);
+  await_room(segments.totals().footprint + keys.bytes, segments.totals().stored_bytes);
 
   const Instant sealed = Clock::now();
   std::vector<commit::Holding> holdings = segments.finish();
@@ -469,12 +469,13 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
   hand_in(keys, receipt);
 }
 
-void Writer::await_room(std::uint64_t wanted) {
+void Writer::await_room(std::uint64_t wanted, std::uint64_t stored) {
   end_host_turn();
   const auto granted = [wanted](const Standing& standing) { return standing.verdict->allowed >= wanted; };
   bool must_wait = false;
   const auto spend = [&](commit::Writing& writing, const Standing& standing) {
     writing.wanted = wanted;
+    writing.stored = stored;
     must_wait = !granted(standing);
     if (!must_wait) writing.spent = wanted;
     // Reporting when half the slack is used keeps the next segment from having to ask.

@@ -82,7 +82,7 @@ class Writer {
 
   void run();
   void write(SegmentWriter& segments, std::shared_ptr<void> reading);
-  void await_room(std::uint64_t wanted);
+  void await_room(std::uint64_t wanted, std::uint64_t stored);
   void hand_in(const SortedKeys& keys, const commit::Receipt& receipt);
   Status conclude(Status trouble);
   /// Whether the committed version holds this process's blocks rather than another's for the same rank.

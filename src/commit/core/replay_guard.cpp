@@ -11,6 +11,8 @@ std::optional<std::string> subject_of(const Ledger& ledger, const Question& ques
   using namespace query;
   if constexpr (among<Question, Prune, SetRule>) {
     return question.run;
+  } else if constexpr (among<Question, SetQuota>) {
+    return question.quota.prefix;
   } else if constexpr (among<Question, Abort, Mark, Lose>) {
     // A mark goes to the version's heirs too.
     TxnId first = question.txn;

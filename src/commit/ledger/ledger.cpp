@@ -20,6 +20,7 @@ constexpr std::string_view reading_prefix = "reading/";
 constexpr std::string_view fence_prefix = "fence/";
 constexpr std::string_view logged_fence_prefix = "logged-fence/";
 constexpr std::string_view grant_prefix = "grant/";
+constexpr std::string_view quota_prefix = "quota/";
 constexpr std::string_view survivors_prefix = "survivors/";
 constexpr std::string_view groups_key = "groups";
 constexpr std::string_view members_key = "members";
@@ -88,6 +89,9 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
     } else if (key.starts_with(grant_prefix)) {
       const auto grant = decode_stored<Grant>(value);
       grants_[grant.id] = grant;
+    } else if (key.starts_with(quota_prefix)) {
+      const auto quota = decode_stored<Quota>(value);
+      quotas_[quota.prefix] = quota;
     } else if (key.starts_with(survivors_prefix)) {
       auto page = decode_stored<Survivors>(value);
       for (Record& record : page.versions) check(survivors_.versions.emplace_back(std::move(record)));
@@ -162,8 +166,13 @@ void Ledger::index(const Record& record) {
       if (record.base) run.heirs.emplace(record.base->txn, record.txn);
     }
     if (old.state == State::open) run.open.erase(old.version);
-    if (old.readable()) run.readable.erase(old.version);
+    if (old.readable()) {
+      run.readable.erase(old.version);
+      run.own_usage.archive_bytes -= old.totals.stored_bytes;
+    }
     if (old.state == State::committed) {
+      run.own_usage.buffer_bytes -= old.totals.footprint;
+      run.own_usage.draining_bytes -= old.totals.stored_bytes;
       unpersisted_.erase(old.order);
       unpersisted_totals_.footprint -= old.totals.footprint;
       unpersisted_totals_.stored_bytes -= old.totals.stored_bytes;
@@ -175,6 +184,9 @@ void Ledger::index(const Record& record) {
   }
   revisions_ = revisions_ - std::max(place->second.revision, 1U) + std::max(record.revision, 1U);
   if (record.revision > 0) last_commit_ = std::max(last_commit_, {record.order, record.txn});
+  if (place->second.readable() != record.readable() || place->second.base != record.base)
+    run.pruned_base_bytes.reset();
+  std::erase_if(quota_sums_, [&](const auto& sum) { return covers(sum.first, record.run); });
   place->second = record;
   last_order_ = std::max(last_order_, record.order);
 
@@ -185,12 +197,17 @@ void Ledger::index(const Record& record) {
     run.highest_swept = std::max(run.highest_swept, record.version);
   }
   if (record.state == State::open) run.open[record.version] = record.txn;
-  if (record.readable()) run.readable[record.version] = record.txn;
+  if (record.readable()) {
+    run.readable[record.version] = record.txn;
+    run.own_usage.archive_bytes += record.totals.stored_bytes;
+  }
   if (record.readable() && record.loss) {
     losses_[record.order] = record.txn;
     if (record.loss->outlook != ArchiveLoss::Outlook::unreadable) at_risk_.insert(record.txn);
   }
   if (record.state == State::committed) {
+    run.own_usage.buffer_bytes += record.totals.footprint;
+    run.own_usage.draining_bytes += record.totals.stored_bytes;
     unpersisted_[record.order] = record.txn;
     unpersisted_totals_.footprint += record.totals.footprint;
     unpersisted_totals_.stored_bytes += record.totals.stored_bytes;
@@ -266,6 +283,12 @@ void Ledger::save(const Grant& grant) {
   changes_.push_back(
       {fmt::format("{}{:016x}", grant_prefix, static_cast<std::uint64_t>(grant.id)), encode_stored(grant)});
   grants_[grant.id] = grant;
+}
+
+void Ledger::save(const Quota& quota) {
+  changes_.push_back({std::string(quota_prefix) + quota.prefix});
+  quotas_.erase(quota.prefix);
+  if (quota.limits_any()) changes_.back().value = encode_stored(quotas_[quota.prefix] = quota);
 }
 
 void Ledger::save(const ClusterRecord& cluster) {

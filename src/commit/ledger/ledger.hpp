@@ -8,6 +8,7 @@
 #include "catalog/catalog.hpp"
 #include "commit/protocol/grant.hpp"
 #include "commit/protocol/records.hpp"
+#include "commit/protocol/usage.hpp"
 
 namespace cairn::commit {
 
@@ -33,6 +34,10 @@ class Ledger {
     /// By job and origin, the restores of the restart point for which that list has had no room.
     std::map<std::pair<std::string, std::string>, Start> more_starts;
     std::set<TxnId> being_read;  ///< For a restart without a claim.
+    Usage own_usage;             ///< Of its readable versions, without what they borrow.
+    mutable std::optional<std::uint64_t> pruned_base_bytes;  ///< A cache for stored_bytes.hpp.
+
+    bool takes_bytes() const { return !readable.empty() || !open.empty(); }
   };
 
   /// Throws Corrupt, or Refused for a newer format.
@@ -71,6 +76,9 @@ class Ledger {
   const std::map<CredentialId, Grant>& grants() const { return grants_; }
   /// Those that the archive's log may lack.
   const std::set<Fence>& unlogged_fences() const { return unlogged_fences_; }
+  const std::map<std::string, Quota, std::less<>>& quotas() const { return quotas_; }
+  /// A cache for stored_bytes.hpp, by prefix. An entry goes when a record under it changes.
+  std::map<std::string, Usage>& quota_sums() const { return quota_sums_; }
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
   const Membership& members() const { return members_; }
@@ -89,6 +97,8 @@ class Ledger {
   void save(const std::string& run, const Start& start);
   void drop(const std::string& run, const Start& start);
   void save(const Grant& grant);
+  /// One that limits nothing is removed.
+  void save(const Quota& quota);
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);
   void save(const Membership& members);
@@ -124,6 +134,8 @@ class Ledger {
   std::uint64_t bundles_ = 0;
   std::map<CredentialId, Grant> grants_;
   std::set<Fence> unlogged_fences_;
+  std::map<std::string, Quota, std::less<>> quotas_;
+  mutable std::map<std::string, Usage> quota_sums_;
   ClusterRecord cluster_;
   std::vector<Group> groups_;
   Membership members_;

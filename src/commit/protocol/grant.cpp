@@ -11,15 +11,14 @@ namespace {
 
 constexpr std::size_t most_patterns = 64;
 
-// A prefix never ends inside a name, so "ada" does not cover "adam/run".
+}  // namespace
+
 bool covers(std::string_view prefix, std::string_view run) {
   constexpr std::string_view separators = "/-_.:";
   if (!run.starts_with(prefix)) return false;
   return prefix.empty() || separators.find(prefix.back()) != std::string_view::npos ||
          run.size() == prefix.size() || run[prefix.size()] == '/';
 }
-
-}  // namespace
 
 std::string_view name_of(Access access) {
   return std::array{"read", "write", "administer"}.at(static_cast<std::size_t>(access));

@@ -14,6 +14,9 @@ enum class Access : std::uint8_t { read, write, administer };
 
 std::string_view name_of(Access access);
 
+/// A prefix never ends inside a name, so "ada" does not cover "adam/run".
+bool covers(std::string_view prefix, std::string_view run);
+
 /// Since 1970.
 using WallTime = std::chrono::seconds;
 WallTime wall_time();

@@ -63,7 +63,8 @@ struct Writing {
   bool held = false;           ///< It waits for nodes that are down or full.
   std::optional<Receipt> receipt;
   std::optional<Status> abort;
-  bool queued = false;  ///< Its shards wait for their turn at nodes that answer.
+  bool queued = false;       ///< Its shards wait for their turn at nodes that answer.
+  std::uint64_t stored = 0;  ///< The lengths of its segments so far.
 };
 
 /// What a save with a step, under an ID from the store, tells of its place in the run's history.
@@ -211,6 +212,8 @@ struct DrainTask {
   /// Of the share's packs, it takes that one and every `pieces`th after it.
   std::uint32_t piece = 0;
   std::uint32_t pieces = 1;
+  std::uint64_t lane = 0;  ///< The same for a run's versions. Lanes share a node's uploads equally.
+  bool beside = false;     ///< Another run's version is draining, and may have all of those uploads.
 };
 
 /// Appends the records to the archive's log, at or after `position`.
@@ -289,11 +292,19 @@ struct SweepTask {
   std::uint32_t names_per_s = cluster_names_per_s;  ///< Its share of that pace.
 };
 
+/// The node's uploads of these versions stand still for that time, or until the task is cancelled.
+struct PauseTask {
+  std::set<TxnId> txns;
+  Millis time{0};
+};
+
 using TaskId = std::uint64_t;
-using Task = std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask, AuditTask, CheckTask>;
+using Task =
+    std::variant<BuildTask, RepairTask, DrainTask, PublishTask, SweepTask, AuditTask, CheckTask, PauseTask>;
 
 inline bool needs_archive(const Task& task) {
-  return !std::holds_alternative<BuildTask>(task) && !std::holds_alternative<RepairTask>(task);
+  return !std::holds_alternative<BuildTask>(task) && !std::holds_alternative<RepairTask>(task) &&
+         !std::holds_alternative<PauseTask>(task);
 }
 
 struct TaskResult {

@@ -6,6 +6,7 @@
 #include "commit/protocol/cluster_map.hpp"
 #include "commit/protocol/grant.hpp"
 #include "commit/protocol/high_water.hpp"
+#include "commit/protocol/usage.hpp"
 
 namespace cairn::commit {
 namespace query {
@@ -154,6 +155,16 @@ struct Advise {
   std::uint64_t bytes = 0;
 };
 
+/// A page of the runs that take any bytes.
+struct ListUsage {
+  std::string prefix;
+  std::string after;
+};
+struct Quotas {};
+struct SetQuota {
+  Quota quota;
+};
+
 /// Finds the run's fallback; see archive_loss.hpp.
 struct PlanPrune {
   /// An answer covers this many of the run's versions. Its `next_id` is where the next starts, or 0.
@@ -218,13 +229,13 @@ struct GoOn {
 }  // namespace query
 
 /// A new one is for administrators until permission.cpp says otherwise. A new order goes in order_guard.cpp.
-using Query =
-    std::variant<query::Newest, query::Next, query::Meet, query::Open, query::Outcome, query::ByTxn,
-                 query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
-                 query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
-                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
-                 query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive, query::GoOn,
-                 query::Reading, query::MayEvict, query::HasRead>;
+using Query = std::variant<query::Newest, query::Next, query::Meet, query::Open, query::Outcome, query::ByTxn,
+                           query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark,
+                           query::Lose, query::Health, query::PlanPrune, query::Prune, query::GetRule,
+                           query::SetRule, query::Advise, query::Vouch, query::SaveGrant, query::Revoke,
+                           query::Grants, query::Enlist, query::Retire, query::CheckArchived, query::NextId,
+                           query::Started, query::TakeOlderArchive, query::GoOn, query::Reading,
+                           query::MayEvict, query::HasRead, query::ListUsage, query::Quotas, query::SetQuota>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);
@@ -282,6 +293,8 @@ struct Answer {
   std::set<TxnId> spared;        ///< Those of `ahead` that stay until a put needs their room.
   std::uint64_t free_bytes = 0;  ///< See RoomAhead.
   std::set<TxnId> bases;         ///< Those of `ahead` that stay while others can make the room.
+  std::vector<RunUsage> usage;
+  std::vector<Quota> quotas;
 };
 
 /// Client to any node, which passes it to the coordinator.

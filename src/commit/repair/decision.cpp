@@ -5,6 +5,7 @@
 #include "commit/ledger/lookups.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/room/room.hpp"
+#include "commit/versions/quotas.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -220,6 +221,8 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
     Status fatal = version.indexed() ? Status{} : build_index(state, versions, version);
     const bool next = version.indexed() && state.ledger.run(version.record.run).open.begin()->second == txn;
     if (next) fatal = check_data(state.ledger, version);
+    if (next && fatal.ok())
+      fatal = check_archive_quotas(state.ledger, version.record.run, version.record.totals.stored_bytes);
     if (next && fatal.ok() && version.judged)
       fatal = check_history_again(state.ledger, version.record, *version.judged);
     if (next && fatal.ok() && !safe_to_commit(state, version)) fatal = repair_first(state, repair, version);

@@ -15,10 +15,7 @@ constexpr int most_bases = 64;
 std::uint64_t next_footprint(const CoordinatorState& state, const Ledger::Run& run) {
   if (run.readable.empty()) return 0;
   const Record& newest = state.ledger.at(run.readable.rbegin()->second);
-  const Record& before =
-      state.ledger.at(std::next(run.readable.rbegin(), run.readable.size() > 1 ? 1 : 0)->second);
-  // Old records have no times.
-  const Millis interval = before.times.decided > 0ms ? newest.times.decided - before.times.decided : 0ms;
+  const Millis interval = last_interval(state.ledger, run);
   const bool active = newest.times.decided > 0ms &&
                       state.since(newest.times.decided) < std::max(least_active_for, 2 * interval);
   return active || !run.open.empty() ? newest.totals.footprint : 0;

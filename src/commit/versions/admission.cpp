@@ -7,6 +7,7 @@
 #include "commit/ledger/run_names.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/protocol/validate.hpp"
+#include "commit/versions/quotas.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -29,6 +30,7 @@ Status check_can_open(const Ledger& ledger, const OpenVersions& versions, const 
                       std::optional<VersionId> base) {
   if (base && !ledger.run(run).readable.contains(*base))
     return failure(Errc::not_found, "run {} has no committed version {} to be a base", quote(run), *base);
+  if (Status full = check_quotas_allow_any(ledger, run); !full.ok()) return full;
   if (versions.all().size() < limits::open_versions) return {};
   return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",
                  limits::open_versions);

@@ -13,6 +13,10 @@
 namespace cairn::commit {
 namespace {
 
+// A run's next version is expected for twice its last interval, within these.
+constexpr Millis least_expected_for = 10s;
+constexpr Millis most_expected_for = 2h;
+
 constexpr const char* revoked_reason = "the credential of one of its writers was revoked";
 
 PartyId party_of(const RankSet::Numbered& rank) { return rank.second.party; }
@@ -28,6 +32,12 @@ void note_times(OpenVersion& version, const Report& report, Millis wall) {
   times.finished = wall;
   times.last_rank = report.writing->rank;
   times.last_host = report.host;
+}
+
+void note_stored(OpenVersion& version, const Writing& writing) {
+  std::vector<std::uint64_t>& by_rank = version.stored_by_rank;
+  by_rank.resize(std::max<std::size_t>(by_rank.size(), writing.rank + 1));
+  version.stored += writing.stored - std::exchange(by_rank[writing.rank], writing.stored);
 }
 
 /// A rank with no ticket goes with any other, as one rank may restart for all.
@@ -72,6 +82,14 @@ std::optional<Status> check_same_communicator(OpenVersion& version, const Report
 
 }  // namespace
 
+Millis last_interval(const Ledger& ledger, const Ledger::Run& run) {
+  if (run.readable.size() < 2) return 0ms;
+  const Millis newest = ledger.at(run.readable.rbegin()->second).times.decided;
+  const Millis before = ledger.at(std::next(run.readable.rbegin())->second).times.decided;
+  // Old records have no times.
+  return before > 0ms ? newest - before : 0ms;
+}
+
 std::string missed_deadline(Millis deadline, const std::string& ranks) {
   return fmt::format("the deadline of {} passed with no progress from {}", format_duration(deadline), ranks);
 }
@@ -96,7 +114,21 @@ Status reserve_nonces(Ledger& ledger, OpenVersion& version) {
 OpenVersions::OpenVersions(CoordinatorState& state) : state_(state) {
   for (const auto& [name, run] : state.ledger.runs()) {
     for (const auto& [version, txn] : run.open) versions_.try_emplace(txn, state.ledger.at(txn));
+    if (!run.readable.empty()) expect_next(name, run);
   }
+}
+
+void OpenVersions::expect_next(const std::string& name, const Ledger::Run& run) {
+  const Record& newest = state_.ledger.at(run.readable.rbegin()->second);
+  expected_[name] = {newest.totals.footprint,
+                     newest.times.decided + std::clamp(2 * last_interval(state_.ledger, run),
+                                                       least_expected_for, most_expected_for)};
+}
+
+void OpenVersions::forget_idle_runs() {
+  std::erase_if(expected_, [this](const auto& entry) {
+    return state_.wall > entry.second.until && !state_.ledger.run(entry.first).record.held;
+  });
 }
 
 TxnId OpenVersions::open(const Report& report, const BaseCheck& bases_are_safe) {
@@ -193,6 +225,7 @@ void OpenVersions::update(Party& party, TxnId txn) {
   if (version.ranks.arrived() == 0 || writing.rank == 0) version.options = writing.options;
   // A build goes on if the rank has only moved, since its former home keeps the keys for a while.
   version.ranks.update(report, party.home);
+  if (!state_.ledger.quotas().empty()) note_stored(version, writing);
   if (version.watched) note_times(version, report, state_.wall);
   if (version.options.deadline == deadline) return tell_room(version, writing.rank);
   tell_all_their_room(version);
@@ -228,6 +261,7 @@ void OpenVersions::revoked(CredentialId id) {
 void OpenVersions::pass(Millis elapsed, const ReplyGate& outbox) {
   std::vector<std::pair<TxnId, std::string>> overdue;
   const Millis since = std::exchange(passed_, state_.now);
+  if (since / 1s != state_.now / 1s) forget_idle_runs();
   // While nodes wait to evict, they hold back every job that has shards in line.
   const bool nodes_wait = !versions_.empty() && state_.roster.any_waits_to_evict();
   std::set<std::string_view> held_jobs;
@@ -324,6 +358,7 @@ void OpenVersions::commit(TxnId txn) {
   record.commit_term = state_.settings.term;
   record.revision = 1;
   state_.announce(record);
+  expect_next(record.run, run);
   close(txn);
 }
 

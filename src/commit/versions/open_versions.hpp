@@ -25,6 +25,8 @@ struct OpenVersion {
   std::optional<Report> judged;         ///< A rank's, if the version must continue the run's history.
   std::optional<std::uint32_t> reader;  ///< The lowest rank that has named a source.
 
+  std::vector<std::uint64_t> stored_by_rank;  ///< See Writing::stored.
+  std::uint64_t stored = 0;                   ///< Their sum.
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
   /// The room that its index waits for, or has been given, beyond what its ranks asked for their own keys.
   std::uint64_t index_wanted = 0;
@@ -37,6 +39,7 @@ struct OpenVersion {
   std::pair<std::uint64_t, std::uint64_t> cleared{0, UINT64_MAX};
   Millis look_wait{0};  ///< For how long, without a break, nodes have held its shards until they may evict.
   bool blocked = false;
+  std::string quota;             ///< Names the one that blocks it, if any does.
   bool drain_lags = false;       ///< When it opened, half of the buffer was waiting for the drain.
   bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
   bool surveyed = false;         ///< A repair has replaced the receipts' holdings.
@@ -78,12 +81,21 @@ struct OpenVersion {
   bool finished() const { return indexed() || ranks.all_finished(); }
 };
 
+/// What a run is expected to save next, going by its newest version.
+struct NextVersion {
+  std::uint64_t footprint = 0;
+  Millis until{0};  ///< Since 1970. After that, only while a program holds the run.
+};
+
 class OpenVersions {
  public:
   explicit OpenVersions(CoordinatorState& state);
 
   std::map<TxnId, OpenVersion>& all() { return versions_; }
   const std::map<TxnId, OpenVersion>& all() const { return versions_; }
+
+  /// By run.
+  const std::map<std::string, NextVersion>& expected() const { return expected_; }
 
   /// Writes the open record for a party's version.
   TxnId open(const Report& report, const BaseCheck& bases_are_safe);
@@ -113,14 +125,20 @@ class OpenVersions {
 
  private:
   void close(TxnId txn);
+  void expect_next(const std::string& name, const Ledger::Run& run);
+  void forget_idle_runs();
 
   CoordinatorState& state_;
   std::map<TxnId, OpenVersion> versions_;
+  std::map<std::string, NextVersion> expected_;
   Millis passed_{0};  ///< When the deadlines last ran.
 };
 
 /// Gives the version a new block of nonces. If there is none left, returns why the version must be aborted.
 Status reserve_nonces(Ledger& ledger, OpenVersion& version);
+
+/// Between the commits of the run's two newest versions, or 0.
+Millis last_interval(const Ledger& ledger, const Ledger::Run& run);
 
 /// The reason to abort a version for the `ranks` that RankSet::overdue names.
 std::string missed_deadline(Millis deadline, const std::string& ranks);

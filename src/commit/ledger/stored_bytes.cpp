@@ -1,0 +1,60 @@
+#include "commit/ledger/stored_bytes.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Only the indexes say which packs of pruned bases stay. By the records, a version needs no more than those
+// bases stored, nor than all of its data would take if it compressed like the first of them.
+std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run) {
+  const auto base_of = [&](const Record& heir) { return heir.base ? ledger.find(heir.base->txn) : nullptr; };
+  std::set<TxnId> counted;
+  std::uint64_t all = 0;
+  for (const auto& [version, txn] : run.readable) {
+    const Record& heir = ledger.at(txn);
+    std::uint64_t lent = 0;
+    double compression = 1;
+    for (const Record* base = base_of(heir);
+         base != nullptr && !base->readable() && counted.insert(base->txn).second; base = base_of(*base)) {
+      const Totals& totals = base->totals;
+      lent += totals.stored_bytes;
+      if (!base->base && totals.stored_bytes < totals.bytes)
+        compression = static_cast<double>(totals.stored_bytes) / static_cast<double>(totals.bytes);
+    }
+    const auto whole =
+        static_cast<std::uint64_t>(std::min(static_cast<double>(heir.totals.bytes) * compression, 0x1p62));
+    all += std::min(lent, whole - std::min(whole, heir.totals.stored_bytes));
+  }
+  return all;
+}
+
+}  // namespace
+
+Usage committed_usage(const Ledger& ledger, const Ledger::Run& run) {
+  if (!run.pruned_base_bytes)
+    run.pruned_base_bytes = run.heirs.empty() ? 0 : bytes_of_pruned_bases(ledger, run);
+  Usage usage = run.own_usage;
+  usage.archive_bytes += *run.pruned_base_bytes;
+  return usage;
+}
+
+Usage committed_usage(const Ledger& ledger, const Quota& quota) {
+  const auto [sum, fresh] = ledger.quota_sums().try_emplace(quota.prefix);
+  for (auto run = ledger.runs().lower_bound(quota.prefix);
+       fresh && run != ledger.runs().end() && run->first.starts_with(quota.prefix); ++run) {
+    if (covers(quota.prefix, run->first)) add(sum->second, committed_usage(ledger, run->second));
+  }
+  return sum->second;
+}
+
+std::vector<const Quota*> quotas_over(const Ledger& ledger, const std::string& run) {
+  std::vector<const Quota*> over;
+  for (std::size_t length = 0; length <= run.size() && !ledger.quotas().empty(); ++length) {
+    const std::string_view prefix = std::string_view(run).substr(0, length);
+    if (!covers(prefix, run)) continue;
+    if (const auto found = ledger.quotas().find(prefix); found != ledger.quotas().end())
+      over.push_back(&found->second);
+  }
+  return over;
+}
+
+}  // namespace cairn::commit

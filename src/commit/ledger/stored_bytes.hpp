@@ -1,0 +1,14 @@
+// What the committed versions of runs take in each tier, by their records.
+#pragma once
+
+#include "commit/ledger/ledger.hpp"
+
+namespace cairn::commit {
+
+Usage committed_usage(const Ledger& ledger, const Ledger::Run& run);
+/// Of all runs that one of the ledger's quotas covers.
+Usage committed_usage(const Ledger& ledger, const Quota& quota);
+
+std::vector<const Quota*> quotas_over(const Ledger& ledger, const std::string& run);
+
+}  // namespace cairn::commit

@@ -1,0 +1,94 @@
+#include "commit/versions/quotas.hpp"
+
+#include "base/text.hpp"
+#include "base/units.hpp"
+#include "commit/ledger/lookups.hpp"
+#include "commit/protocol/validate.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// All of them go into one answer.
+constexpr std::size_t most_quotas = 2048;
+
+std::string name_quota(std::string_view tier, std::uint64_t bytes, const std::string& prefix) {
+  return fmt::format("the {} quota of {} for prefix {}", tier, format_size(bytes), quote(prefix));
+}
+
+std::uint64_t archive_left(const Ledger& ledger, const Quota& quota) {
+  if (!quota.archive_bytes) return UINT64_MAX;
+  return *quota.archive_bytes - std::min(*quota.archive_bytes, committed_usage(ledger, quota).archive_bytes);
+}
+
+}  // namespace
+
+Usage usage_of(const Ledger& ledger, const OpenVersions& versions, const Ledger::Run& run) {
+  Usage usage = committed_usage(ledger, run);
+  for (const auto& [version, txn] : run.open) usage.buffer_bytes += versions.all().at(txn).room();
+  return usage;
+}
+
+std::vector<Quota> quotas_for(const Ledger& ledger, const Grant& caller) {
+  std::vector<Quota> quotas;
+  for (const auto& [prefix, quota] : ledger.quotas()) {
+    const auto is_under = [&](const std::string& name) { return covers(prefix, name); };
+    if (caller.allows(Access::read, prefix) || std::ranges::any_of(caller.runs, is_under) ||
+        std::ranges::any_of(caller.prefixes, is_under))
+      quotas.push_back(quota);
+  }
+  return quotas;
+}
+
+Answer list_usage(const Ledger& ledger, const OpenVersions& versions, const Grant& caller,
+                  const query::ListUsage& query) {
+  Answer answer;
+  const auto& runs = ledger.runs();
+  for (auto next = query.after.empty() ? runs.lower_bound(query.prefix) : runs.upper_bound(query.after);
+       next != runs.end() && next->first.starts_with(query.prefix) && answer.usage.size() < page_size;
+       ++next) {
+    const auto& [name, run] = *next;
+    if (run.takes_bytes() && covers(query.prefix, name) && caller.allows(Access::read, name))
+      answer.usage.push_back({name, usage_of(ledger, versions, run)});
+  }
+  return answer;
+}
+
+void set_quota(Ledger& ledger, const Quota& quota) {
+  check_run_name(quota.prefix);
+  const auto old = ledger.quotas().find(quota.prefix);
+  const bool fresh = old == ledger.quotas().end();
+  if (fresh ? !quota.limits_any() : old->second == quota) return;
+  if (fresh && ledger.quotas().size() >= most_quotas)
+    fail(Errc::refused, "there are {} quotas, which is the limit; lift some first", most_quotas);
+  ledger.save(quota);
+}
+
+std::string name_buffer_quota(const Quota& quota) {
+  return name_quota("buffer", quota.buffer_bytes.value(), quota.prefix);
+}
+
+std::uint64_t archive_headroom(const Ledger& ledger, const std::string& run) {
+  std::uint64_t least = UINT64_MAX;
+  for (const Quota* quota : quotas_over(ledger, run)) least = std::min(least, archive_left(ledger, *quota));
+  return least;
+}
+
+Status check_archive_quotas(const Ledger& ledger, const std::string& run, std::uint64_t stored_bytes) {
+  for (const Quota* quota : quotas_over(ledger, run)) {
+    if (stored_bytes <= archive_left(ledger, *quota)) continue;
+    return failure(Errc::buffer_full,
+                   "the version would pass {}; see `cairn du`, and delete versions or have the quota raised",
+                   name_quota("archive", quota->archive_bytes.value(), quota->prefix));
+  }
+  return {};
+}
+
+Status check_quotas_allow_any(const Ledger& ledger, const std::string& run) {
+  for (const Quota* quota : quotas_over(ledger, run)) {
+    if (quota->buffer_bytes == 0)
+      return failure(Errc::buffer_full, "no version fits in {}", name_buffer_quota(*quota));
+  }
+  return check_archive_quotas(ledger, run, 1);
+}
+
+}  // namespace cairn::commit
