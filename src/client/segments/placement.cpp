@@ -21,6 +21,10 @@ double mean_fill(const commit::ClusterMap& map, const commit::Group& group) {
   return group.empty() ? 100 : sum / static_cast<double>(group.size());
 }
 
+bool passed_over(const commit::ClusterMap& map, NodeId node) {
+  return map.spared(node) || map.nodes[node].relief > 0;
+}
+
 }  // namespace
 
 std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap& map, const Wanted& wanted) {
@@ -70,7 +74,7 @@ std::optional<format::Placement> Placer::place(const format::SegmentId& id, std:
   if (!choice) return std::nullopt;
   spared_.clear();
   for (const commit::Slot& slot : map->groups[spread_ % map->groups.size()]) {
-    if (!slot.empty() && map->spared(slot.front())) spared_.push_back(slot.front());
+    if (!slot.empty() && passed_over(*map, slot.front())) spared_.push_back(slot.front());
   }
   return draw(*map, *choice, length, random);
 }
@@ -93,7 +97,7 @@ bool Placer::in_use(const format::SegmentRef& segment) const {
     const auto holders = map->holders(segment, index);
     if (holders.empty() || !map->takes_new_segments(holders.front())) return false;
   }
-  return std::ranges::all_of(spared_, [&](NodeId node) { return map->spared(node); });
+  return std::ranges::all_of(spared_, [&](NodeId node) { return passed_over(*map, node); });
 }
 
 }  // namespace cairn::client

@@ -20,7 +20,8 @@ class Placer {
   /// are left.
   static std::optional<format::Placement> place_anew(Links& links, const format::SegmentRef& segment,
                                                      const std::set<NodeId>& shunned);
-  /// Whether all its nodes still take new segments, and those that the last placement spared still are.
+  /// Whether all its nodes still take new segments, and those that the last placement spared or relieved
+  /// still are.
   bool in_use(const format::SegmentRef& segment) const;
 
  private:

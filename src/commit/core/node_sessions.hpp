@@ -5,7 +5,7 @@
 
 #include "commit/core/node_use.hpp"
 #include "commit/core/reply_gate.hpp"
-#include "commit/core/slow_nodes.hpp"
+#include "commit/core/shares.hpp"
 #include "commit/core/update_queue.hpp"
 #include "commit/protocol/messages.hpp"
 
@@ -102,7 +102,8 @@ class NodeSessions {
   void choose_nodes();
   /// Call it before room is granted.
   void weigh_slow_nodes(std::uint64_t demand, std::uint64_t limit) {
-    if (any_slow_) mark_needed_nodes(demand, limit, map_);
+    if (any_slow_ || !shares_.reliefs().empty())
+      weigh_pace_against_room(shares_.reliefs(), demand, limit, map_);
   }
   /// Passes on every ruling that has news or answers a heartbeat.
   void send(ReplyGate& outbox, bool serving, const std::string& halted, bool uncompared, Millis now);
@@ -147,6 +148,7 @@ class NodeSessions {
   Millis last_mended_{0};
   Millis fills_shared_{0};
   Paces usual_;
+  Shares shares_;
   Millis usual_at_{0};
   bool any_slow_ = false;
   bool was_serving_ = false;

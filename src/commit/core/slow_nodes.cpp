@@ -7,6 +7,8 @@ namespace {
 
 // Going around slow nodes may waste one such part of the room.
 constexpr std::uint64_t parts_of_room = 16;
+// Reliefs may waste only what nodes take beyond their grants, so that they make none refuse a shard.
+constexpr std::uint64_t parts_for_reliefs = 24;
 
 std::size_t count_live(const LiveFacts& nodes) { return nodes.size() - std::ranges::count(nodes, nullptr); }
 
@@ -41,20 +43,27 @@ void mark_slow_nodes(const LiveFacts& nodes, ClusterMap& map) {
   }
 }
 
-void mark_needed_nodes(std::uint64_t demand, std::uint64_t limit, ClusterMap& map) {
+void weigh_pace_against_room(std::span<const std::uint8_t> reliefs, std::uint64_t demand, std::uint64_t limit,
+                             ClusterMap& map) {
+  const auto relief_of = [&](NodeId id) -> std::uint8_t { return id < reliefs.size() ? reliefs[id] : 0; };
   std::uint64_t all = 0;
   std::uint64_t slow = 0;
+  std::uint64_t percent_out = 0;
   for (NodeId id = 0; id < map.nodes.size(); ++id) {
     if (!map.takes_new_segments(id)) continue;
     ++all;
     slow += map.slow(id) ? 1 : 0;
+    percent_out += map.slow(id) ? 100 : relief_of(id);
   }
   // Each node that is left out takes one data shard from the widest stripe.
   const std::uint64_t data_shards = all - std::min<std::uint64_t>(all, limits::parity_shards);
   const bool tight = demand * slow > limit / parts_of_room * data_shards;
+  const bool relieves = demand / 100 * percent_out <= limit / parts_for_reliefs * data_shards;
   for (NodeId id = 0; id < map.nodes.size(); ++id) {
-    const bool needed = tight && map.slow(id);
-    if (std::exchange(map.nodes[id].needed, needed) != needed) ++map.stamp.serial;
+    NodeView view = map.nodes[id];
+    view.needed = tight && map.slow(id);
+    view.relief = relieves ? relief_of(id) : 0;
+    if (std::exchange(map.nodes[id], view) != view) ++map.stamp.serial;
   }
 }
 

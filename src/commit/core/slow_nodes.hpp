@@ -14,8 +14,9 @@ Paces usual_paces(const LiveFacts& nodes);
 /// Puts the nodes' verdicts in the map, for at most a third of them. More would leave too few for the work.
 void mark_slow_nodes(const LiveFacts& nodes, ClusterMap& map);
 
-/// Has writers use the slow nodes too, if going around them would cost much of the room. `demand` is what is
-/// taken or asked for, of `limit`.
-void mark_needed_nodes(std::uint64_t demand, std::uint64_t limit, ClusterMap& map);
+/// Has writers go around the slow nodes, and give others those `reliefs`, only while that costs little of the
+/// room. `demand` is what is taken or asked for, of `limit`.
+void weigh_pace_against_room(std::span<const std::uint8_t> reliefs, std::uint64_t demand, std::uint64_t limit,
+                             ClusterMap& map);
 
 }  // namespace cairn::commit

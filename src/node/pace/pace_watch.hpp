@@ -36,6 +36,7 @@ class PaceWatch {
 
   enum class Ground : std::uint8_t { behind, silent, was_slow };
 
+  commit::Intake intake();
   std::optional<Ground> ground_for_trial(Way way, Case& own);
   /// Whether its other bytes may be what holds back the archive's, or those in the other direction.
   bool is_crowded(Way link, Millis time);
@@ -47,6 +48,8 @@ class PaceWatch {
   ArchiveWatch& archive_;
   Trials trials_;
   mutable std::mutex mutex_;
+  const Instant started_ = Clock::now();
+  commit::Intake intake_;
   Instant next_look_;
   bool prepared_ = false;
   commit::Paces usual_;
