@@ -33,7 +33,7 @@ module cairn
     cairn_advance, cairn_commit, cairn_commit_async, cairn_commit_ready, cairn_abort, cairn_stats, &
     cairn_write_stats
   use cairn_reading, only: cairn_restart, cairn_open_version, cairn_get_text, cairn_get_many, cairn_stream, &
-    cairn_reads
+    cairn_reads, cairn_peek
   use cairn_listing
   use cairn_region_reads, only: cairn_open_array, cairn_read_many, cairn_history, cairn_regions, cairn_sample
   use cairn_devices

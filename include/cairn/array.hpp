@@ -108,8 +108,8 @@ struct Sample {
   VersionInfo version;
   bool covered = false;  ///< False if that version has no such array, or no box with the cell.
   Type type = Type::bytes;
-  alignas(8) std::byte bytes[8] = {};  ///< The first size_of(type) hold the value.
-  double value = 0;                    ///< The same, converted.
+  alignas(8) std::byte bytes[16] = {};  ///< The first size_of(type) hold the value.
+  double value = 0;                     ///< The same, converted. Of a complex number, the real part.
 };
 
 }  // namespace cairn

@@ -73,6 +73,10 @@ enum {
   CAIRN_F128_BYTES = 13,
   CAIRN_I128_BYTES = 14,
   CAIRN_U128_BYTES = 15,
+  CAIRN_F16 = 16,
+  CAIRN_C64 = 17,   ///< A complex number of two floats.
+  CAIRN_C128 = 18,  ///< Of two doubles.
+  CAIRN_BOOL = 19,
   /// Only of memory: numbers of none of these types. They go only with blocks of bytes.
   CAIRN_OTHER = -1
 };
@@ -324,6 +328,8 @@ CAIRN_API cairn_code cairn_stats(const cairn_transaction* transaction, cairn_wri
 /// store's timeout, or if every version is unfit.
 CAIRN_API cairn_code cairn_restart(const cairn_run* run, const cairn_participant* me,
                                    cairn_version** version);
+/// The same, but it claims and aborts nothing. Prunes spare the version while it is open.
+CAIRN_API cairn_code cairn_peek(const cairn_run* run, const cairn_participant* me, cairn_version** version);
 CAIRN_API cairn_code cairn_open_version(const cairn_run* run, uint64_t id, cairn_version** version);
 /// A further handle, whose reads reach the caller's memory only through `copy`, as do those of its arrays.
 CAIRN_API cairn_code cairn_on_device(const cairn_version* version, cairn_device_copy* copy, void* user,
@@ -425,7 +431,7 @@ typedef struct cairn_sample {
   bool covered;  ///< False if that version has no such array, or no box with the cell.
   cairn_type type;
   const void* cell;  ///< Of that type.
-  double value;      ///< The same, converted.
+  double value;      ///< The same, converted. Of a complex number, the real part.
 } cairn_sample;
 
 typedef struct cairn_sample_list {

@@ -181,7 +181,8 @@ class CAIRN_API Transaction {
     if (!detail::is_dense(values))
       throw Invalid("the view for " + std::string(key) +
                     " has gaps or runs backwards; put a copy, or use put_box");
-    put(key, values.data(), values.size() * sizeof(T), Layout{type_of<T>(), std::move(shape)});
+    const Type type = sizeof(T) == 1 ? type_of<T>() : Type::bytes;  // The pointer tells a wider one.
+    put(key, values.data(), values.size() * sizeof(T), Layout{type, std::move(shape)});
   }
   /// Copies nothing. The memory must stay unchanged until the commit has ended or abort has returned. If
   /// the program ends first, or drops this and its Commits, the version is aborted. For data that does not

@@ -15,8 +15,8 @@
 
 namespace cairn {
 
-/// Numbers of other widths are held as bytes, and shapes and strides count those. The last five types say
-/// which numbers such bytes are, so that no read takes them for others.
+/// Numbers of other widths are held as bytes, and shapes and strides count those. The types that end in
+/// `_bytes` say which numbers such bytes are, so that no read takes them for others.
 enum class Type : std::uint8_t {
   bytes,
   i8,
@@ -33,32 +33,73 @@ enum class Type : std::uint8_t {
   f80_bytes,  ///< The long double of x86, in 16 bytes.
   f128_bytes,
   i128_bytes,
-  u128_bytes
+  u128_bytes,
+  f16,
+  c64,     ///< A complex number of two f32, the real part first.
+  c128,    ///< Of two f64.
+  boolean  ///< One byte, which is 0 or 1.
 };
 
-constexpr bool is_known(Type type) { return type <= Type::u128_bytes; }
+constexpr bool is_known(Type type) { return type <= Type::boolean; }
+constexpr bool is_complex(Type type) { return type == Type::c64 || type == Type::c128; }
 
 /// Bytes for numbers that are held as bytes, and any other type itself.
-constexpr Type held_as(Type type) { return type > Type::f64 ? Type::bytes : type; }
+constexpr Type held_as(Type type) { return type > Type::f64 && type < Type::f16 ? Type::bytes : type; }
+
+/// What a call may also take such elements for: a complex number is two reals, and the other two are bytes.
+constexpr Type parts_of(Type type) {
+  if (is_complex(type)) return type == Type::c64 ? Type::f32 : Type::f64;
+  if (type == Type::f16) return Type::f16_bytes;
+  return type == Type::boolean ? Type::bytes : type;
+}
 
 constexpr std::size_t size_of(Type type) {
-  constexpr std::size_t sizes[] = {1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8};
-  return sizes[static_cast<std::size_t>(held_as(type))];
+  constexpr std::size_t sizes[] = {1, 1, 1, 2, 2, 4, 4, 8, 8, 4, 8, 1, 1, 1, 1, 1, 2, 8, 16, 1};
+  return is_known(type) ? sizes[static_cast<std::size_t>(type)] : 1;
 }
 
 constexpr const char* name_of(Type type) {
-  constexpr const char* names[] = {"bytes",     "i8",         "u8",         "i16",       "u16", "i32",
-                                   "u32",       "i64",        "u64",        "f32",       "f64", "f16_bytes",
-                                   "f80_bytes", "f128_bytes", "i128_bytes", "u128_bytes"};
+  constexpr const char* names[] = {"bytes",      "i8",        "u8",        "i16",        "u16",
+                                   "i32",        "u32",       "i64",       "u64",        "f32",
+                                   "f64",        "f16_bytes", "f80_bytes", "f128_bytes", "i128_bytes",
+                                   "u128_bytes", "f16",       "c64",       "c128",       "bool"};
   return is_known(type) ? names[static_cast<std::size_t>(type)] : "unknown";
 }
 
-/// The element type for T; bytes for anything but a plain number.
+namespace detail {
+
+/// The type of each part, if T is a complex number: C's, the standard library's, or one like that.
+template <class T, class = void>
+struct ComplexPart {
+  using Is = void;
+};
+template <class T>
+struct ComplexPart<T, std::enable_if_t<sizeof(T) == 2 * sizeof(std::declval<T&>().imag())>> {
+  using Is = std::decay_t<decltype(std::declval<T&>().imag())>;
+};
+__extension__ template <>
+struct ComplexPart<float _Complex> {
+  using Is = float;
+};
+__extension__ template <>
+struct ComplexPart<double _Complex> {
+  using Is = double;
+};
+
+}  // namespace detail
+
+/// The element type for T; bytes for anything but a plain or complex number.
 template <class T>
 constexpr Type type_of() {
   using Plain = std::remove_cv_t<T>;
   if constexpr (std::is_same_v<Plain, float>) return Type::f32;
   if constexpr (std::is_same_v<Plain, double>) return Type::f64;
+  if constexpr (std::is_same_v<typename detail::ComplexPart<Plain>::Is, float>) return Type::c64;
+  if constexpr (std::is_same_v<typename detail::ComplexPart<Plain>::Is, double>) return Type::c128;
+  if constexpr (std::is_same_v<Plain, bool>) return Type::boolean;
+#ifdef __FLT16_MAX__
+  if constexpr (__extension__ std::is_same_v<Plain, _Float16>) return Type::f16;
+#endif
   if constexpr (std::is_integral_v<Plain> && !std::is_same_v<Plain, char>) {
     constexpr int width = sizeof(T) == 8 ? 3 : sizeof(T) / 2;
     if (sizeof(T) <= 8) return static_cast<Type>(1 + 2 * width + (std::is_signed_v<T> ? 0 : 1));
@@ -77,8 +118,8 @@ constexpr bool has<Expression, T, std::void_t<Expression<T>>> = true;
 template <class T>
 using Emptiness = decltype(std::declval<T&>().has_value());
 
-/// The numbers in T, which may also be an enum, an array or a complex number. T itself if it is none of
-/// those.
+/// The numbers in T, which may also be an enum, an array or a complex number that has no Type. T itself if it
+/// is none of those.
 template <class T, class = void>
 struct Scalar {
   using Is = T;
@@ -88,12 +129,8 @@ struct Scalar<T, std::enable_if_t<std::is_enum_v<T>>> : Scalar<std::underlying_t
 template <class T>
 struct Scalar<T, std::enable_if_t<std::is_array_v<T>>> : Scalar<std::remove_extent_t<T>> {};
 template <class T>
-struct Scalar<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0 && !has<Emptiness, T>>>
-    : Scalar<typename T::value_type> {};
-__extension__ template <>
-struct Scalar<float _Complex> : Scalar<float> {};
-__extension__ template <>
-struct Scalar<double _Complex> : Scalar<double> {};
+struct Scalar<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0 && !has<Emptiness, T> &&
+                                  !is_complex(type_of<T>())>> : Scalar<typename T::value_type> {};
 __extension__ template <>
 struct Scalar<long double _Complex> : Scalar<long double> {};
 
@@ -107,17 +144,17 @@ constexpr std::optional<Type> type_of_other() {
 #ifdef __x86_64__
   if (std::is_same_v<Number, __float128>) return Type::f128_bytes;
 #endif
-#ifdef __FLT16_MAX__
-  if (__extension__ std::is_same_v<Number, _Float16>) return Type::f16_bytes;
-#endif
   return std::nullopt;
 }
 
 /// What Pointer::type gives for memory of T.
 template <class T, class Number = std::remove_cv_t<typename Scalar<std::remove_cv_t<T>>::Is>>
 constexpr std::optional<Type> type_in() {
+  if constexpr (std::is_class_v<Number>) {
+    if (is_complex(type_of<Number>())) return type_of<Number>();
+  }
   if constexpr (!std::is_void_v<Number> && !std::is_class_v<Number> && !std::is_union_v<Number>) {
-    if (sizeof(Number) > 1)
+    if (sizeof(Number) > 1 || std::is_same_v<Number, bool>)
       return type_of<Number>() == Type::bytes ? type_of_other<Number>() : type_of<Number>();
   }
   if (has<Emptiness, Number>) return std::nullopt;

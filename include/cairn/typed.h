@@ -12,7 +12,7 @@ __extension__ typedef _Complex float __attribute__((mode(TC))) cairn_complex_qua
 #define CAIRN_QUAD(EACH)
 #endif
 #ifdef __FLT16_MAX__
-#define CAIRN_HALF(EACH) EACH(_Float16, CAIRN_F16_BYTES)
+#define CAIRN_HALF(EACH) EACH(_Float16, CAIRN_F16)
 #else
 #define CAIRN_HALF(EACH)
 #endif
@@ -31,11 +31,11 @@ __extension__ typedef _Complex float __attribute__((mode(TC))) cairn_complex_qua
   EACH(int, CAIRN_I32) EACH(unsigned, CAIRN_U32)                                         \
   EACH(long, CAIRN_I64) EACH(unsigned long, CAIRN_U64)                                   \
   EACH(long long, CAIRN_I64) EACH(unsigned long long, CAIRN_U64)                         \
-  EACH(float, CAIRN_F32) EACH(float _Complex, CAIRN_F32)                                 \
-  EACH(double, CAIRN_F64) EACH(double _Complex, CAIRN_F64)                               \
+  EACH(float, CAIRN_F32) EACH(float _Complex, CAIRN_C64)                                 \
+  EACH(double, CAIRN_F64) EACH(double _Complex, CAIRN_C128)                              \
   EACH(long double, CAIRN_LONG_DOUBLE) EACH(long double _Complex, CAIRN_LONG_DOUBLE)     \
   EACH(__int128_t, CAIRN_I128_BYTES) EACH(__uint128_t, CAIRN_U128_BYTES)                 \
-  CAIRN_QUAD(EACH) CAIRN_HALF(EACH) CAIRN_SIZED(EACH)
+  EACH(bool, CAIRN_BOOL) CAIRN_QUAD(EACH) CAIRN_HALF(EACH) CAIRN_SIZED(EACH)
 // clang-format on
 
 /// CAIRN_TYPE_OF(pointer) is the cairn_type of the numbers there, also in an array of up to 8 dimensions. It
@@ -53,9 +53,17 @@ struct CairnElement : std::integral_constant<cairn_type, CAIRN_BYTES> {};
   __extension__ template <>      \
   struct CairnElement<Number> : std::integral_constant<cairn_type, type> {};
 CAIRN_NUMBERS(CAIRN_CASE)
+template <class T, class Value, class = void>
+struct CairnHolder : CairnElement<Value> {};
+template <class T>
+struct CairnHolder<T, float, typename std::enable_if<2 * sizeof(T().imag()) == sizeof(T)>::type>
+    : std::integral_constant<cairn_type, CAIRN_C64> {};
+template <class T>
+struct CairnHolder<T, double, typename std::enable_if<2 * sizeof(T().imag()) == sizeof(T)>::type>
+    : std::integral_constant<cairn_type, CAIRN_C128> {};
 template <class T>
 struct CairnElement<T, decltype(void(sizeof(typename T::value_type)))>
-    : CairnElement<typename T::value_type> {};
+    : CairnHolder<T, typename T::value_type> {};
 
 template <class T>
 struct CairnPointer : CairnElement<void> {};

@@ -23,6 +23,9 @@ using Attributes = std::map<std::string, std::string>;
 struct Layout {
   Type type = Type::bytes;
   std::vector<std::uint64_t> shape;
+  /// For records, as in a structured array of NumPy: their fields, as in docs/formats/index.md. The type is
+  /// then bytes, and the last dimension counts those of a record.
+  std::string fields = {};  // NOLINT(readability-redundant-member-init): -Wextra lets callers leave it out.
 };
 
 struct BlockInfo {

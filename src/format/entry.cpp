@@ -173,6 +173,11 @@ std::string encode_block(const BlockEntry& entry) {
   std::string value;
   value.reserve(usual_value_bytes);
   serial::put(value, entry.layout);
+  // Most entries spare the byte that would say that there are no fields. The first is the layout's length.
+  if (entry.layout.fields.empty()) {
+    value.pop_back();
+    --value.front();
+  }
   serial::put(value, entry.size);
   if (entry.first) {
     put_extent(value, *entry.first);

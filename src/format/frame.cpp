@@ -5,6 +5,7 @@
 #include "base/crc32c.hpp"
 #include "format/codec/model/modelled.hpp"
 #include "format/codec/predicted.hpp"
+#include "format/codec/split.hpp"
 #include "format/codec/survey.hpp"
 #include "format/fixed.hpp"
 #include "format/frame_checker.hpp"
@@ -93,12 +94,24 @@ FrameSizes stated_sizes(ByteView bytes) {
   return sizes;
 }
 
+void decode_split(ByteView body, Type type, ByteSpan out) {
+  const auto inner = load<Codec>(body.data());
+  if (out.size() > limits::frame_bytes || out.size() % size_of(type) != 0 ||
+      (inner != Codec::zstd && inner != Codec::predicted))
+    fail(Errc::corrupt, "a frame of complex numbers makes no sense");
+  const Buffer parts = Buffer::allocate(out.size());
+  inner == Codec::zstd ? codec::decode_zstd(body.subspan(1), parts.span())
+                       : codec::decode_predicted(body.subspan(1), parts.span());
+  codec::join_parts(parts, type, out);
+}
+
 }  // namespace
 
 struct FrameEncoder::Scratch {
   codec::ZstdEncoder zstd;
   codec::LastSearch last_search;
   Buffer trial = Buffer::allocate(limits::frame_bytes);
+  std::vector<std::byte> parts;
 };
 
 FrameEncoder::FrameEncoder() : scratch_(std::make_unique<Scratch>()) {}
@@ -107,6 +120,20 @@ FrameEncoder::~FrameEncoder() = default;
 FrameBody FrameEncoder::compress(ByteView raw, const FrameHint& hint, Effort effort, ByteSpan out) {
   require(!raw.empty() && raw.size() <= limits::frame_bytes, "a frame has 1 to frame_bytes raw bytes");
   require(out.size() >= raw.size(), "there is room for a frame's body");
+  if (is_complex(hint.type) && effort != Effort::none) {
+    FrameHint of_parts = hint;
+    of_parts.type = parts_of(hint.type);
+    if (raw.size() % size_of(hint.type) != 0) return compress(raw, of_parts, effort, out);
+    scratch_->parts.resize(raw.size());
+    codec::split_parts(raw, hint.type, scratch_->parts);
+    const FrameBody inner = compress(scratch_->parts, of_parts, effort, out);
+    const std::size_t size = inner.bytes.size();
+    if (size + 1 >= raw.size()) return {Codec::raw, inner.raw_bytes, raw};
+    std::memmove(&out[1], out.data(), size);
+    store(out.data(), inner.codec);
+    return {hint.type == Type::c64 ? Codec::split_c64 : Codec::split_c128, inner.raw_bytes,
+            out.first(size + 1)};
+  }
   Contest contest(raw, out, scratch_->zstd, scratch_->trial.span());
   contest.run(hint, effort, scratch_->last_search);
   return contest.winner();
@@ -196,6 +223,10 @@ void decode_frame(ByteView bytes, ByteSpan out) {
       return codec::decode_predicted(body, out);
     case Codec::modelled:
       return codec::decode_modelled(body, out);
+    case Codec::split_c64:
+      return decode_split(body, Type::c64, out);
+    case Codec::split_c128:
+      return decode_split(body, Type::c128, out);
   }
   fail(Errc::refused, "a frame uses a codec that this Cairn does not know: upgrade it");
 }

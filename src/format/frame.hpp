@@ -39,7 +39,8 @@ constexpr std::uint32_t frame_seed(const SegmentId& segment, std::uint32_t offse
   return static_cast<std::uint32_t>(mix(hash_of(segment) + offset));
 }
 
-enum class Codec : std::uint8_t { raw, zstd, predicted, modelled };
+/// The last two hold complex numbers: all real parts and then all imaginary ones, by zstd or prediction.
+enum class Codec : std::uint8_t { raw, zstd, predicted, modelled, split_c64, split_c128 };
 
 /// What follows a frame's header. It does not depend on the frame's place.
 struct FrameBody {

@@ -26,7 +26,7 @@ struct Axes {
 /// A shape does not say which axis counts variables. It is taken to be a short one, first or last.
 std::optional<Axes> axes_of(const Layout& layout) {
   constexpr std::uint64_t few = 16;
-  const Type type = held_as(layout.type);
+  const Type type = parts_of(layout.type);
   if ((type != Type::f64 && type != Type::f32) || std::ranges::count(layout.shape, 0) > 0)
     return std::nullopt;
   Axes axes{static_cast<std::uint8_t>(size_of(type)),

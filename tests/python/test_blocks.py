@@ -26,8 +26,8 @@ def test_every_type_comes_back_with_its_shape(run: cairn.Run) -> None:
     assert subprocess.check_output(["cairn", "get", run.name, "1", "f4"]) == blocks["f4"].tobytes()
 
 
-@pytest.mark.parametrize("values", [np.zeros(2, complex), np.zeros(2, bool), np.zeros(2, ">f8"), "text",
-                                    np.array([None]), np.zeros(2, "f8,i4"), np.zeros((1,) * 9)])
+@pytest.mark.parametrize("values", [np.zeros(2, "G"), np.zeros(2, "g"), np.zeros(2, ">f8"), "text",
+                                    np.array([None]), np.zeros(2, "f8,O"), np.zeros((1,) * 9)])
 def test_what_would_not_come_back_the_same_is_refused_and_the_version_goes_on(run: cairn.Run,
                                                                               values: Any) -> None:
     with run.begin(1) as tx:
@@ -182,7 +182,7 @@ def test_many_blocks_in_one_call(run: cairn.Run) -> None:
         assert_same(got, blocks[key])
     assert run.open(1).get("list").tolist() == [1, 2]
     with pytest.raises(cairn.Aborted), run.begin(2) as tx:
-        pytest.raises(cairn.Invalid, tx.put_many, blocks | {"odd": np.zeros(1, bool)})
+        pytest.raises(cairn.Invalid, tx.put_many, blocks | {"odd": np.zeros(1, "g")})
 
 
 def test_streams(run: cairn.Run) -> None:

@@ -197,7 +197,7 @@ def test_what_cannot_be_reached_or_stored_is_refused(run: cairn.Run, driver: Dri
     inside = driver.upload(np.arange(4.0)).inside
     with run.begin(1) as tx:
         for values in (Amd(inside), Standin(inside, mask=inside), Standin(inside, typestr="|O"),
-                       Standin(inside, typestr="<f2")):
+                       Standin(inside, typestr="<f16")):
             with pytest.raises(cairn.Invalid):
                 tx.put("a", values)
         tx.put("a", cairn.OnDevice(Amd(inside), copy))

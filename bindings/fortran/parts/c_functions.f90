@@ -154,6 +154,12 @@ module cairn_c_functions
       type(c_participant), intent(in) :: me
       type(c_ptr), intent(out) :: version
     end function
+    integer(c_int32_t) function c_peek(run, me, version) bind(c, name='cairn_peek')
+      import
+      type(c_ptr), value :: run
+      type(c_participant), intent(in) :: me
+      type(c_ptr), intent(out) :: version
+    end function
     integer(c_int32_t) function c_open_version(run, id, version) bind(c, name='cairn_open_version')
       import
       type(c_ptr), value :: run

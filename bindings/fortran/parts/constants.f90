@@ -14,6 +14,7 @@ module cairn_constants
   !> Numbers of other widths, which are held as bytes.
   integer, parameter :: cairn_f16_bytes = 11, cairn_f80_bytes = 12, cairn_f128_bytes = 13, &
     cairn_i128_bytes = 14, cairn_u128_bytes = 15
+  integer, parameter :: cairn_f16 = 16, cairn_c64 = 17, cairn_c128 = 18, cairn_bool = 19
 
   integer, parameter :: cairn_state_open = 0, cairn_state_finished = 1, cairn_state_committed = 2, &
     cairn_state_persisted = 3, cairn_state_aborted = 4, cairn_state_lost = 5, cairn_state_pruned = 6

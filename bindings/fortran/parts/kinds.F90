@@ -60,7 +60,7 @@ end module
 
 module cairn_of_bool
 #define ELEMENT logical(c_bool)
-#define FAMILY of_integers
+#define FAMILY of_booleans
 #include "typed.F90"
 end module
 

@@ -9,11 +9,10 @@ module cairn_memory
   public :: memory, set_element, gfortran_span, of_known_size, check_memory, section_of, locate_box
 
   integer, parameter, public :: most_ranks = 15
-  integer, parameter, public :: of_integers = 1, of_reals = 2, of_complex = 3, of_bytes = 4, &
-    of_extended = 5  !< Reals of 80 bits, complex or not, which take as many bytes as those of 128.
+  integer, parameter, public :: of_integers = 1, of_reals = 2, of_complex = 3, of_bytes = 4, of_booleans = 5, &
+    of_extended = 6  !< Reals of 80 bits, complex or not, which take as many bytes as those of 128.
 
-  !> An element that is none of Cairn's types counts as several, along an added first dimension: a complex
-  !> number as two reals, anything else as bytes.
+  !> An element that is none of Cairn's types counts as bytes, along an added first dimension.
   type :: memory
     type(c_ptr) :: data
     integer :: type
@@ -33,9 +32,14 @@ contains
     integer(int64) :: part
 
     part = merge(bytes / 2, bytes, family == of_complex)
+    place%added = 0
     if (family == of_integers .and. part <= 8) then
       place%type = cairn_i8 + 2 * trailz(part)
-    else if ((family == of_reals .or. family == of_complex) .and. (part == 4 .or. part == 8)) then
+    else if (family == of_booleans) then
+      place%type = cairn_bool
+    else if (family == of_complex .and. (part == 4 .or. part == 8)) then
+      place%type = merge(cairn_c64, cairn_c128, part == 4)
+    else if (family == of_reals .and. (part == 4 .or. part == 8)) then
       place%type = merge(cairn_f32, cairn_f64, part == 4)
     else
       select case (family)
@@ -48,15 +52,14 @@ contains
       case default
         place%type = cairn_bytes
       end select
-      part = 1
+      place%added = 1
     end if
     place%data = c_null_ptr
     place%misplaced = .false.
     place%element_bytes = bytes
-    place%added = merge(1, 0, family == of_complex .or. place%type == cairn_bytes .or. place%type > cairn_f64)
     place%dimensions = place%added
-    place%shape(1) = bytes / part
-    place%strides(1) = part
+    place%shape(1) = bytes
+    place%strides(1) = 1
   end subroutine
 
   !> gfortran passes a pointer to one component of an array of structures with wrong addresses. The only sign
@@ -111,7 +114,7 @@ contains
     call check_memory(place, code)
     n = place%dimensions
     if (n > cairn_dimensions) then
-      code = failure(cairn_invalid, 'a box has at most 8 dimensions, or 7 if its elements have several parts')
+      code = failure(cairn_invalid, 'a box has at most 8 dimensions, or 7 if its elements are held as bytes')
     else if (size(lower) /= n - place%added) then
       code = failure(cairn_invalid, 'lower needs one number for each dimension of the values')
     else

@@ -40,6 +40,28 @@ contains
     type(cairn_participant), intent(in), optional :: me
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
+    call meet(c_restart, run, version, found, me, stat, errmsg)
+  end subroutine
+
+  !> The same, but it claims and aborts nothing. Prunes spare the version while it is open.
+  subroutine cairn_peek(run, version, found, me, stat, errmsg)
+    type(cairn_run), intent(in) :: run
+    type(cairn_version), intent(inout) :: version
+    logical, intent(out) :: found
+    type(cairn_participant), intent(in), optional :: me
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    call meet(c_peek, run, version, found, me, stat, errmsg)
+  end subroutine
+
+  subroutine meet(c_call, run, version, found, me, stat, errmsg)
+    procedure(c_restart) :: c_call
+    type(cairn_run), intent(in) :: run
+    type(cairn_version), intent(inout) :: version
+    logical, intent(out) :: found
+    type(cairn_participant), intent(in), optional :: me
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
     character(kind=c_char), allocatable, target :: job(:)
     type(c_participant) :: participant
     integer :: code
@@ -47,7 +69,7 @@ contains
     call cairn_close(version)
     code = cairn_ok
     participant = c_participant_from(me, job, code)
-    if (code == cairn_ok) code = c_restart(run%handle, participant, version%handle)
+    if (code == cairn_ok) code = c_call(run%handle, participant, version%handle)
     found = c_associated(version%handle)
     if (found) call read_version_info(c_describe_version(version%handle), version%info)
     call finish(code, stat, errmsg)

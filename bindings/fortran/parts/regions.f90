@@ -25,6 +25,7 @@ module cairn_region_reads
     integer :: type = cairn_bytes
     real(real64) :: value = 0
     integer(int64) :: exact = 0  !< The value again, if it is an integer: `value` has only 53 bits.
+    real(real64) :: imaginary = 0  !< Of a complex number, whose real part is `value`.
   end type
 
   !> The cell at `at` in each committed version from `first` to `last`, in ID order.
@@ -166,6 +167,8 @@ contains
     type(cairn_sample), intent(inout) :: sample
     type(c_sample), pointer :: theirs
     integer(int64), pointer :: long
+    complex(c_float), pointer :: narrow
+    complex(real64), pointer :: wide
 
     call c_f_pointer(address, theirs)
     call read_version_info(theirs%version, sample%version)
@@ -175,7 +178,13 @@ contains
     if (signed(theirs%type) == cairn_i64) then
       call c_f_pointer(theirs%cell, long)
       sample%exact = long
-    else if (theirs%type < cairn_i64) then
+    else if (theirs%type == cairn_c64) then
+      call c_f_pointer(theirs%cell, narrow)
+      sample%imaginary = aimag(narrow)
+    else if (theirs%type == cairn_c128) then
+      call c_f_pointer(theirs%cell, wide)
+      sample%imaginary = aimag(wide)
+    else if (theirs%type < cairn_i64 .or. theirs%type == cairn_bool) then
       sample%exact = int(theirs%value, int64)
     end if
   end subroutine

@@ -12,6 +12,7 @@ from numpy.typing import DTypeLike
 from . import _native
 from ._device import DeviceArray, by_device
 from ._errors import Invalid
+from ._origin import VersionOrigin
 from ._slicing import Index, Piece, ascending, by_position, dense_strides, per_axis, pieces, shape_of
 from ._values import Box, Values, array_info, check_out
 
@@ -37,7 +38,8 @@ class Array:
     box covers. So that nothing takes it for a NumPy array, it has no `shape`; its view() has.
     """
 
-    def __init__(self, native: _native.Array):
+    def __init__(self, native: _native.Array, origin: VersionOrigin):
+        self._origin = origin
         self._native = native
         info = array_info(*native.info())
         self.name = info.name
@@ -45,7 +47,7 @@ class Array:
         self.bounds = info.bounds
         self.order = info.order
         self.ndim = len(info.bounds.count)
-        self._blank = np.nan if self.dtype.kind == "f" else 0
+        self._blank = np.nan if self.dtype.kind in "fc" else 0
 
     def view(self) -> "ArrayView":
         """The bounds, indexed as in NumPy, for dask and other code that expects that. It reads nothing."""
@@ -55,7 +57,7 @@ class Array:
         """The boxes as they were put: all, or those that meet `region`."""
         return [Box(*box) for box in self._native.boxes(region)]
 
-    def cell(self, at: Iterable[int]) -> int | float | None:
+    def cell(self, at: Iterable[int]) -> int | float | complex | None:
         """None if no box covers the cell."""
         value = np.empty((1,) * self.ndim, self.dtype)
         uncovered, = self._native.read_into(((at, value),), True, None)
@@ -146,6 +148,9 @@ class Array:
         if uncovered:
             raise Invalid(f"no box of {self.name!r} covers {uncovered[0]}; use [...] for a masked array")
         return np.asarray(values, dtype)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._origin.array, (self.name,)
 
     if not TYPE_CHECKING:
         @property

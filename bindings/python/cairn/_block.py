@@ -8,20 +8,24 @@ from numpy.typing import DTypeLike
 
 from . import _native
 from ._errors import Invalid
+from ._origin import VersionOrigin
+from ._records import dtype_of
 from ._slicing import Index, Piece, ascending, by_position, dense_strides, pieces, shape_of
-from ._values import DTYPES, Values, check_out
+from ._values import Values, check_out
 
 
 class Block:
     """Indexed as in NumPy, by integers, slices and an ellipsis. Plain bytes are one dimension of uint8."""
 
-    __slots__ = ("_version", "key", "nbytes", "dtype", "shape")
+    __slots__ = ("_version", "_origin", "key", "nbytes", "dtype", "shape")
 
-    def __init__(self, version: _native.Version, key: str, nbytes: int, kind: int, shape: tuple[int, ...]):
+    def __init__(self, version: _native.Version, origin: VersionOrigin, key: str, nbytes: int,
+                 kind: int | str, shape: tuple[int, ...]):
+        self._origin = origin
         self._version = version
         self.key = key
         self.nbytes = nbytes
-        self.dtype: np.dtype[Any] = DTYPES[kind]
+        self.dtype: np.dtype[Any] = dtype_of(kind)
         self.shape = shape or (nbytes // self.dtype.itemsize,)
 
     @property
@@ -66,6 +70,9 @@ class Block:
         if copy is False:
             raise Invalid("a block is not in memory, so it cannot be viewed without a copy")
         return np.asarray(self.read(), dtype)
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._origin.block, (self.key,)
 
     def __len__(self) -> int:
         return self.shape[0]

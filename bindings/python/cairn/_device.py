@@ -53,9 +53,9 @@ def locate(values: Any) -> tuple[Any, Copy | None]:
         return values, None
     if interface.get("mask") is not None:
         raise Invalid("the device array has a mask, and a mask is not stored")
-    if np.dtype(interface["typestr"]).kind not in "iufc":
+    if np.dtype(interface["typestr"]).kind not in "biufc":
         raise Invalid(f"the device array has elements of type {interface['typestr']!r}, but they must be "
-                      "integers, float32 or float64; use a view of those")
+                      "numbers or booleans; use a view of those")
     fields = {"version": 3, "shape": tuple(interface["shape"]), "typestr": interface["typestr"]}
     if 0 in fields["shape"]:
         return np.empty(fields["shape"], fields["typestr"]), None

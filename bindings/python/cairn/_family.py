@@ -5,6 +5,8 @@ import threading
 from typing import Protocol, TypeVar
 from weakref import WeakValueDictionary
 
+from ._origin import Origin
+
 
 class Closable(Protocol):
     def close(self) -> None: ...
@@ -14,7 +16,8 @@ C = TypeVar("C", bound=Closable)
 
 
 class Family:
-    def __init__(self) -> None:
+    def __init__(self, origin: Origin) -> None:
+        self.origin = origin
         # Unlike a WeakSet, these can be listed while another thread adds to them.
         self._commits: WeakValueDictionary[int, threading.Thread] = WeakValueDictionary()
         self._handles: WeakValueDictionary[int, Closable] = WeakValueDictionary()

@@ -1,7 +1,7 @@
 """One simulation's series of versions."""
 
 from collections.abc import Iterable, Iterator, Mapping
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 import numpy as np
 
@@ -72,6 +72,11 @@ class Run:
         is unfit.
         """
         native = self._native.restart(_participant(me))
+        return None if native is None else Version(native, self._family, self.name)
+
+    def peek(self, me: Participant | mpi.Communicator = Participant()) -> Version | None:
+        """As restart, but it claims and aborts nothing. Prunes spare the version while it is open."""
+        native = self._native.peek(_participant(me))
         return None if native is None else Version(native, self._family, self.name)
 
     def newest(self) -> int | None:
@@ -175,6 +180,9 @@ class Run:
     def close(self) -> None:
         """Lets another job have the run. What was opened through it stays usable."""
         self._native.close()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._family.origin.run, (self.name,)
 
     def __enter__(self) -> Self:
         return self

@@ -1,11 +1,12 @@
 """Connecting."""
 
 import os
-from typing import Literal, Self
+from typing import Any, Literal, Self
 
 from . import _native
 from ._errors import Invalid
 from ._family import Family
+from ._origin import Origin
 from ._run import Run
 from ._status import ClusterStatus, cluster_status
 from ._values import Name, RecoverReport
@@ -16,8 +17,8 @@ DEFAULT_MEMORY_BYTES = 64 << 20
 class Store:
     """A client of one cluster or archive. Threads may share it and all that it opens. A fork may not."""
 
-    def __init__(self, native: _native.Store):
-        self._family = Family()
+    def __init__(self, native: _native.Store, origin: Origin):
+        self._family = Family(origin)
         self._native = self._family.adopt(native)
 
     def run(self, name: Name) -> Run:
@@ -42,11 +43,19 @@ class Store:
         """Waits for asynchronous commits, aborts other open transactions, and closes all that it opened."""
         self._family.close()
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._family.origin.connect, ()
+
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *_: object) -> None:
         self.close()
+
+
+def _absolute(path: str | os.PathLike[str]) -> bytes:
+    name = os.fsencode(path)
+    return name if not name or name.startswith(b"/") or b"://" in name else os.path.join(os.getcwdb(), name)
 
 
 def connect(config: str | os.PathLike[str] | None = None, *, timeout: float | None = 60,
@@ -58,8 +67,8 @@ def connect(config: str | os.PathLike[str] | None = None, *, timeout: float | No
     on its way in or out. `threads` share the compression and decompression of a large block. `effort`
     fixes how hard to compress; by default, that depends on how long the writer waits for the nodes.
     """
-    path = os.fsencode(config or "")
-    return Store(_native.connect(path, "", timeout, memory_bytes, compress, threads, effort))
+    path = _absolute(config or os.environ.get("CAIRN_CONFIG", ""))
+    return Origin(path, b"", timeout, memory_bytes, compress, threads, effort).connect()
 
 
 def open_archive(archive: str | os.PathLike[str], *, timeout: float | None = 60,
@@ -70,4 +79,4 @@ def open_archive(archive: str | os.PathLike[str], *, timeout: float | None = 60,
     """
     if not archive:
         raise Invalid("the archive's name is empty")
-    return Store(_native.connect("", os.fsencode(archive), timeout, memory_bytes, True, threads, "auto"))
+    return Origin(b"", _absolute(archive), timeout, memory_bytes, True, threads, "auto").connect()

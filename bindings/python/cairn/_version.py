@@ -13,7 +13,9 @@ from ._device import DeviceArray, any_on_device, by_device, locate
 from ._errors import Invalid, NotFound
 from ._family import Family
 from ._file import RawFile
-from ._values import DTYPES, ArrayInfo, Key, Name, Values, array_info, version_info
+from ._origin import VersionOrigin
+from ._records import dtype_of
+from ._values import ArrayInfo, Key, Name, Values, array_info, version_info
 
 _PAGE_BLOCKS = 4096
 _Out = TypeVar("_Out", bound=DeviceArray)
@@ -30,18 +32,19 @@ class Version:
         self._family = family
         self.info = version_info(native.info())
         self.id = self.info.version
+        self._origin = VersionOrigin.of(family.origin, run, self.info)
         self._name = f"version {self.id} of run {run!r}"
 
     def stat(self, key: Name) -> Block | None:
         """None only if the version surely has no such key."""
         found, = self._native.stat((key,))
-        return None if found is None else Block(self._native, *found)
+        return None if found is None else Block(self._native, self._origin, *found)
 
     def blocks(self, prefix: Name = "") -> Iterator[Block]:
         """The blocks whose keys start with `prefix`, in byte order, in bounded memory."""
         after = ""
         while page := self._native.list_page(prefix, after, _PAGE_BLOCKS):
-            yield from (Block(self._native, *found) for found in page)
+            yield from (Block(self._native, self._origin, *found) for found in page)
             after = page[-1][0]
 
     def keys(self, prefix: Name = "") -> Iterator[str]:
@@ -103,7 +106,7 @@ class Version:
 
     def array(self, name: Name) -> Array:
         """Raises NotFound if there is no such array. Arrays and blocks do not share their names."""
-        return Array(self._family.adopt(self._native.array(name)))
+        return Array(self._family.adopt(self._native.array(name)), self._origin)
 
     def arrays(self, prefix: Name = "") -> list[ArrayInfo]:
         """The arrays whose names start with `prefix`, in byte order."""
@@ -116,11 +119,12 @@ class Version:
     def _missing(self, key: Name) -> NotFound:
         return NotFound(f"{self._name} has no key {key!r}")
 
-    def _place_for(self, key: Name, found: tuple[str, int, int, tuple[int, ...]] | None) -> Values:
+    def _place_for(self, key: Name, found: tuple[str, int, int | str, tuple[int, ...]] | None) -> Values:
         if found is None:
             raise self._missing(key)
         _, nbytes, kind, shape = found
-        return np.empty(shape or nbytes // DTYPES[kind].itemsize, DTYPES[kind])
+        dtype = dtype_of(kind)
+        return np.empty(shape or nbytes // dtype.itemsize, dtype)
 
     def __getitem__(self, key: Name) -> Block:
         if (block := self.stat(key)) is None:
@@ -132,6 +136,9 @@ class Version:
 
     def __iter__(self) -> Iterator[str]:
         return self.keys()
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return self._origin.open, ()
 
     def __enter__(self) -> Self:
         return self

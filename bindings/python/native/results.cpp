@@ -25,8 +25,12 @@ py::object to_python(Type type) { return py::int_(static_cast<int>(type)); }
 py::object to_python(const Box& box) { return py::make_tuple(tuple_of(box.start), tuple_of(box.count)); }
 
 py::object to_python(const BlockInfo& block) {
-  return py::make_tuple(to_python(block.key), block.size, to_python(block.layout.type),
-                        tuple_of(block.layout.shape));
+  const auto& [type, shape, fields] = block.layout;
+  if (!fields.empty() && !shape.empty()) {
+    return py::make_tuple(to_python(block.key), block.size, to_python(fields),
+                          tuple_of(std::vector(shape.begin(), shape.end() - 1)));
+  }
+  return py::make_tuple(to_python(block.key), block.size, to_python(type), tuple_of(shape));
 }
 
 py::object to_python(const ArrayInfo& array) {

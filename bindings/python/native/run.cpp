@@ -51,8 +51,9 @@ py::object begin(const RunHandle& self, py::handle id, py::handle who, py::handl
   }));
 }
 
-py::object restart(const RunHandle& self, py::handle who) {
-  auto version = self.use([me = to_participant(who)](const Run& run) { return run.restart(me); });
+template <auto Meet>
+py::object meet(const RunHandle& self, py::handle who) {
+  auto version = self.use([me = to_participant(who)](const Run& run) { return (run.*Meet)(me); });
   return version ? py::cast(Handle(std::move(*version))) : py::none();
 }
 
@@ -130,7 +131,8 @@ void define_run(py::module_& module) {
   define_class<RunHandle>(module, "Run")
       .def("name", getter<&Run::name, Run>)
       .def("begin", begin)
-      .def("restart", restart)
+      .def("restart", meet<&Run::restart>)
+      .def("peek", meet<&Run::peek>)
       .def("newest", getter<&Run::newest, Run>)
       .def("newest_fit", getter<&Run::newest_fit, Run>)
       .def("open", open)

@@ -22,8 +22,8 @@ py::object as_buffer(py::handle values) {
 
 void put_copy(Transaction& tx, const std::string& key, const View& view, const Layout& layout) {
   if (view.dense()) return tx.put(key, view.data(), view.size(), layout);
-  auto [data, type, strides] = view.cells();
-  tx.put_cells(key, view.count(), {data, type, std::move(strides)}, layout);
+  auto [count, cells] = view.block();
+  tx.put_cells(key, count, {cells.data, cells.type, std::move(cells.strides)}, layout);
 }
 
 /// Passes on the buffers of a Python iterator, as a source for Transaction::put_stream.

@@ -1,6 +1,7 @@
 #include <deque>
 #include <span>
 
+#include "base/text.hpp"
 #include "classes.hpp"
 #include "client/cells/cell_map.hpp"
 #include "device.hpp"
@@ -68,11 +69,18 @@ void read_blocks(const VersionHandle& self, const py::dict& outs, py::handle dev
   std::deque<View> views;
   std::vector<BlockRequest> requests;
   requests.reserve(outs.size());
+  std::map<std::string, std::string> records;
   for (const auto& [key, out] : outs) {
     const View& view = views.emplace_back(out, View::write);
-    requests.push_back({to_text(key, "a key"), view.count(), view.cells()});
+    auto [count, cells] = view.block();
+    requests.push_back({to_text(key, "a key"), std::move(count), std::move(cells)});
+    if (std::string fields = view.fields(); !fields.empty()) records[requests.back().key] = std::move(fields);
   }
   self.use([&](const Version& version, Unlocked& unlocked) {
+    for (const auto& [key, fields] : records) {
+      if (const auto block = version.stat(key); block && block->layout.fields != fields)
+        fail(Errc::invalid, "the block {} does not have the fields of the place for it", quote(key));
+    }
     version.on_device(to_copy(device, unlocked)).get_blocks(requests);
   });
 }
@@ -101,7 +109,7 @@ void read_strided(const VersionHandle& self, py::handle name, py::handle from, p
   const std::string key = to_text(name, "the key");
   const View view(into, View::write);
   self.use([&, offset = to_offset(from),
-            map = client::whole_in_c_order(view.count(), view.cells())](const Version& version) {
+            map = std::apply(client::whole_in_c_order, view.block())](const Version& version) {
     std::uint64_t done = 0;
     version.stream(key, offset, map.end(), [&](const void* data, std::size_t size) {
       map.scatter(std::exchange(done, done + size), {static_cast<const std::byte*>(data), size});

@@ -31,8 +31,14 @@ class View {
   Layout layout() const;
   Point count() const { return {buffer_.shape, buffer_.shape + buffer_.ndim}; }
   Target cells() const;
+  /// Both of those. Records count as bytes, along an added last dimension.
+  std::pair<Point, Target> block() const;
+  /// As in a Layout.
+  std::string fields() const;
 
  private:
+  bool holds_records() const;
+
   Py_buffer buffer_{};
 };
 

@@ -7,12 +7,12 @@
 namespace cairn::cli {
 namespace {
 
-/// Integers stay exact. JSON has no word for a number that is not finite, so that is given as text.
+/// Integers stay exact. JSON has no word for a complex or infinite number, so that is given as text.
 Json value_of(const Sample& sample) {
   if (!sample.covered) return nullptr;
   const std::string text = format_value(sample.type, sample.bytes);
   if (text == "-0") return -0.0;  // It would be parsed as an integer.
-  return std::isfinite(sample.value) ? Json::parse(text) : Json(text);
+  return std::isfinite(sample.value) && !is_complex(sample.type) ? Json::parse(text) : Json(text);
 }
 
 template <class Number>

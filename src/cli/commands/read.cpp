@@ -53,9 +53,11 @@ std::uint64_t position_in(const Region& piece, const Region::Corner& cell) {
 }
 
 std::string npy_header(Type type, const Point& shape) {
-  const char kind = format::with_cell_type(type, []<class T>(T) {
-    return std::is_floating_point_v<T> ? 'f' : std::is_signed_v<T> ? 'i' : 'u';
+  char kind = format::with_cell_type(type, []<class T>(T) {
+    return !std::is_integral_v<T> ? 'f' : std::is_signed_v<T> ? 'i' : 'u';
   });
+  if (is_complex(type)) kind = 'c';
+  if (type == Type::boolean) kind = 'b';
   constexpr std::size_t length =
       246;  // With the 10 bytes before it, a multiple of 64, and enough for any shape.
   const std::string fields = fmt::format("{{'descr':'<{}{}','fortran_order':False,'shape':({},)}}", kind,

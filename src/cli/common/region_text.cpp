@@ -76,16 +76,28 @@ std::string format_region(const Box& region) {
 }
 
 std::string format_value(Type type, const std::byte* cell) {
-  return format::with_cell_type(type, [&](auto value) {
+  if (const Type part = parts_of(type); is_complex(type)) {
+    const std::string imaginary = format_value(part, cell + size_of(part));
+    return fmt::format("{}{}{}j", format_value(part, cell), imaginary.starts_with('-') ? "" : "+", imaginary);
+  }
+  return format::with_cell_type(type, [&]<class T>(T value) {
     std::memcpy(&value, cell, sizeof value);
-    return fmt::format("{}", value);
+    return fmt::format("{}", static_cast<std::conditional_t<std::is_class_v<T>, double, T>>(value));
   });
 }
 
 void parse_value(std::string_view text, Type type, std::byte* cell) {
-  format::with_cell_type(type, [&](auto value) {
-    if (!parse_number(text, value))
-      fail(Errc::invalid, "{} is not a number of type {}", quote(text), name_of(type));
+  format::with_cell_type(type, [&]<class T>(T value) {
+    std::conditional_t<std::is_class_v<T>, double, T> parsed{};
+    if (!parse_number(text, parsed) || (type == Type::boolean && parsed > 1))
+      fail(Errc::invalid, "{} is not a number of type {}", quote(text),
+           name_of(is_complex(type) ? parts_of(type) : type));
+    if constexpr (std::is_class_v<T>) {
+      value = format::Half::nearest(parsed);
+    } else {
+      value = parsed;
+    }
+    std::memset(cell, 0, size_of(type));
     std::memcpy(cell, &value, sizeof value);
   });
 }

@@ -20,6 +20,34 @@ Cells<Address> within(const Box& box, const Box& held, Byte* data, Type type, Or
   return {data, type, std::move(strides)};
 }
 
+/// Whether they ask for complex cells of an array that has their parts along an added first dimension.
+bool asks_for_pairs(const ArrayInfo& array, std::span<const RegionRequest> requests) {
+  const auto is_pairs = [&](const RegionRequest& request) {
+    return is_complex(request.into.type) && parts_of(request.into.type) == array.type &&
+           request.region.start.size() + 1 == array.bounds.start.size();
+  };
+  return !requests.empty() && std::ranges::all_of(requests, is_pairs) && array.bounds.start[0] == 0 &&
+         array.bounds.count[0] == 2;
+}
+
+std::vector<std::vector<Box>> read_pairs(const Array& array, std::vector<RegionRequest> requests) {
+  for (auto& [region, into] : requests) {
+    if (into.strides.empty()) into.strides = strides_of(region.count, into.type, Order::c);
+    into.type = parts_of(into.type);
+    into.strides.insert(into.strides.begin(), static_cast<std::int64_t>(size_of(into.type)));
+    region.start.insert(region.start.begin(), 0);
+    region.count.insert(region.count.begin(), 2);
+  }
+  auto uncovered = array.read_many_with_gaps(requests);
+  for (std::vector<Box>& gaps : uncovered) {
+    for (auto& [start, count] : gaps) {
+      start.erase(start.begin());
+      count.erase(count.begin());
+    }
+  }
+  return uncovered;
+}
+
 }  // namespace
 
 Point strides_of(const Point& count, Type type, Order order) {
@@ -63,11 +91,13 @@ void Array::read_many(const std::vector<RegionRequest>& requests) const {
 
 std::vector<Box> Array::read_with_gaps(const Box& region, const Target& into) const {
   const RegionRequest request{region, into};
-  if (device_) return std::move(read_many_with_gaps({request}).front());
+  if (device_ || asks_for_pairs(info(), {&request, 1}))
+    return std::move(read_many_with_gaps({request}).front());
   return std::move(reader_->read({&request, 1}).front());
 }
 
 std::vector<std::vector<Box>> Array::read_many_with_gaps(const std::vector<RegionRequest>& requests) const {
+  if (asks_for_pairs(info(), requests)) return read_pairs(*this, requests);
   return device_ ? client::read_to_device(Array(reader_), device_, requests) : reader_->read(requests);
 }
 

@@ -19,8 +19,14 @@ ByteView view(const void* data, std::size_t size) {
   return {static_cast<const std::byte*>(data), size};
 }
 
-Layout typed(Pointer<const void> data, const Layout& layout) {
-  return {client::memory_type(data, layout.type), layout.shape};
+/// A layout that states no type gets the memory's, or that of its elements' parts if the shape counts those.
+Layout typed(Pointer<const void> data, std::uint64_t size, Layout layout) {
+  const Type held = data.type().value_or(Type::bytes);
+  std::uint64_t shaped = size_of(held);
+  for (const std::uint64_t extent : layout.shape) shaped *= extent;
+  const bool whole = layout.shape.empty() ? size % size_of(held) == 0 : size == shaped;
+  layout.type = layout.type == Type::bytes && whole ? held : client::memory_type(data, layout.type);
+  return layout;
 }
 
 }  // namespace
@@ -51,12 +57,12 @@ VersionId Transaction::id() const { return usable(writer_).version(); }
 
 void Transaction::put(std::string_view key, Pointer<const void> data, std::size_t size,
                       const Layout& layout) {
-  usable(writer_).put(key, view(data, size), typed(data, layout), false);
+  usable(writer_).put(key, view(data, size), typed(data, size, layout), false);
 }
 
 void Transaction::put_borrowed(std::string_view key, Pointer<const void> data, std::size_t size,
                                const Layout& layout) {
-  usable(writer_).put(key, view(data, size), typed(data, layout), true);
+  usable(writer_).put(key, view(data, size), typed(data, size, layout), true);
 }
 
 void Transaction::put_stream(std::string_view key,
@@ -68,7 +74,9 @@ void Transaction::put_stream(std::string_view key,
 void Transaction::put_cells(std::string_view key, const Point& count, const Source& cells,
                             const Layout& layout) {
   const Pointer<const void> data(cells.data, client::memory_type(cells.data, cells.type));
-  usable(writer_).put_cells(key, count, cells, typed(data, layout));
+  std::uint64_t size = size_of(cells.type);
+  for (const std::int64_t extent : count) size *= static_cast<std::uint64_t>(extent);
+  usable(writer_).put_cells(key, count, cells, typed(data, size, layout));
 }
 
 DeviceCopy Transaction::set_device(DeviceCopy copy) { return usable(writer_).set_device(std::move(copy)); }

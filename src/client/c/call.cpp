@@ -6,7 +6,7 @@
 #include "base/limits.hpp"
 
 static_assert(CAIRN_IO == static_cast<int>(cairn::Errc::io));
-static_assert(CAIRN_U128_BYTES == static_cast<int>(cairn::Type::u128_bytes));
+static_assert(CAIRN_BOOL == static_cast<int>(cairn::Type::boolean));
 static_assert(CAIRN_STATE_PRUNED == static_cast<int>(cairn::State::pruned));
 static_assert(CAIRN_TO_DEVICE == static_cast<int>(cairn::Direction::to_device));
 static_assert(CAIRN_DIMENSIONS == cairn::limits::dimensions);
@@ -78,7 +78,7 @@ void write_sized(const void* ours, std::size_t our_size, void* theirs, const cha
 }
 
 Type type_from(cairn_type type) {
-  if (type < CAIRN_BYTES || type > CAIRN_U128_BYTES) fail(Errc::invalid, "{} is not an element type", type);
+  if (type < CAIRN_BYTES || type > CAIRN_BOOL) fail(Errc::invalid, "{} is not an element type", type);
   return static_cast<Type>(type);
 }
 

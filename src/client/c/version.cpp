@@ -30,9 +30,12 @@ void check_shape(const Version& version, const cairn_section_request& request) {
   const auto wanted = extents_above_one(std::span(request.into.shape, request.into.dimensions));
   if (!request.whole || request.offset != 0 || wanted.size() < 2) return;
   const BlockInfo block = version.stat(request.key).value_or(BlockInfo{});
-  const auto saved = extents_above_one(block.layout.shape);
-  const bool same_elements =
-      size_of(block.layout.type) == size_of(memory_type_from(request.into.type).value_or(Type::bytes));
+  auto saved = extents_above_one(block.layout.shape);
+  const Type type = memory_type_from(request.into.type).value_or(Type::bytes);
+  const bool pairs =
+      is_complex(type) && block.layout.type == parts_of(type) && !saved.empty() && saved.back() == 2;
+  if (pairs) saved.pop_back();
+  const bool same_elements = pairs || size_of(block.layout.type) == size_of(type);
   if (block.size > 0 && same_elements && saved.size() == wanted.size() && saved != wanted) {
     fail(Errc::invalid, "the block {} has the shape {}, but the memory for it has {}, both in C's order",
          quote(request.key), saved, wanted);
@@ -45,6 +48,13 @@ cairn_code cairn_restart(const cairn_run* run, const cairn_participant* me, cair
   return guarded([&] {
     auto& result = cleared(version);
     if (auto saved = of(run).restart(participant_from(me))) result = new cairn_version(std::move(*saved));
+  });
+}
+
+cairn_code cairn_peek(const cairn_run* run, const cairn_participant* me, cairn_version** version) {
+  return guarded([&] {
+    auto& result = cleared(version);
+    if (auto saved = of(run).peek(participant_from(me))) result = new cairn_version(std::move(*saved));
   });
 }
 

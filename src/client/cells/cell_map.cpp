@@ -40,7 +40,7 @@ void copy_sheet(Sheet<const std::byte> from, Sheet<std::byte> to, std::int64_t r
       std::memcpy(to.first + row * to.row_stride, from.first + row * from.row_stride, cells * cell_bytes);
     return;
   }
-  constexpr std::array by_width{copy_cells<1>, copy_cells<2>, copy_cells<4>, copy_cells<8>};
+  constexpr std::array by_width{copy_cells<1>, copy_cells<2>, copy_cells<4>, copy_cells<8>, copy_cells<16>};
   by_width[std::countr_zero<std::uint64_t>(cell_bytes)](from, to, rows, cells);
 }
 

@@ -15,7 +15,7 @@
 namespace cairn::client {
 namespace {
 
-bool is_real(Type type) { return type >= Type::f32 && type <= Type::f128_bytes; }
+bool is_real(Type type) { return parts_of(type) >= Type::f32 && parts_of(type) <= Type::f128_bytes; }
 
 std::size_t number_bytes(Type type) {
   if (held_as(type) == type) return size_of(type);
@@ -23,6 +23,8 @@ std::size_t number_bytes(Type type) {
 }
 
 std::string elements(Type type) {
+  if (type == Type::boolean) return "booleans";
+  if (is_complex(type)) return "complex numbers of " + elements(parts_of(type));
   return fmt::format("{}{}-bit {}", type == Type::u128_bytes ? "unsigned " : "",
                      type == Type::f80_bytes ? 80 : 8 * number_bytes(type),
                      is_real(type) ? "reals" : "integers");
@@ -52,18 +54,23 @@ std::uint64_t check_loosely(const BlockRequest& request, Type type, std::uint64_
 }  // namespace
 
 Type memory_type(Pointer<const void> memory, Type stated) {
-  if (stated == Type::bytes) return memory.type().value_or(Type::bytes);
+  if (stated == Type::bytes) return parts_of(memory.type().value_or(Type::bytes));
   check_cell_type(memory, stated);
   return stated;
 }
 
 void check_cell_type(Pointer<const void> memory, Type stated) {
   const Type held = memory.type().value_or(Type::bytes);
-  if (memory.type() != Type::bytes && held != stated && held_as(held) != stated) fail_type(memory, stated);
+  if (memory.type() == Type::bytes || (held == Type::boolean && differ_in_sign(held, stated))) return;
+  if (is_complex(stated) && held == parts_of(stated)) return;
+  if (held != stated && parts_of(held) != stated && held_as(parts_of(held)) != stated)
+    fail_type(memory, stated);
 }
 
 bool differ_in_sign(Type one, Type other) {
-  const auto is_integer = [](Type type) { return type != Type::bytes && type < Type::f32; };
+  const auto is_integer = [](Type type) {
+    return type == Type::boolean || (type != Type::bytes && type < Type::f32);
+  };
   return one != other && is_integer(one) && is_integer(other) && size_of(one) == size_of(other);
 }
 
@@ -76,12 +83,15 @@ void check_expectation(const ReadRequest& request, Type type, std::uint64_t size
          "state it with cairn_get_many_as",
          quote(request.key), elements(type));
   }
-  if (wanted != Type::bytes && type != Type::bytes && wanted != type && !differ_in_sign(wanted, type))
+  if (wanted != Type::bytes && type != Type::bytes && parts_of(wanted) != parts_of(type) &&
+      !differ_in_sign(wanted, type))
     fail(Errc::invalid, "the block {} holds {}, not {}", quote(request.key), elements(type),
          elements(wanted));
-  if (wanted != Type::bytes && request.offset % number_bytes(type) != 0)
+  const bool by_parts = is_complex(type) && wanted != type && request.into.type() != type;
+  const std::size_t width = number_bytes(by_parts ? parts_of(type) : type);
+  if (wanted != Type::bytes && request.offset % width != 0)
     fail(Errc::invalid, "the offset {} in {} falls inside an element", request.offset, quote(request.key));
-  if (wanted != Type::bytes && request.size % number_bytes(type) != 0)
+  if (wanted != Type::bytes && request.size % width != 0)
     fail(Errc::invalid, "the {} bytes to read from {} end inside an element", request.size,
          quote(request.key));
   if (request.whole && request.offset + request.size != size) {
@@ -110,7 +120,7 @@ void check_values(const ReadRequest& request, Type type) {
   if (!differ_in_sign(wanted, type)) return;
   const std::span bytes(static_cast<const signed char*>(request.into), request.size);
   for (std::size_t highest = size_of(type) - 1; highest < bytes.size(); highest += size_of(type)) {
-    if (bytes[highest] < 0) {
+    if (bytes[highest] < 0 || (wanted == Type::boolean && bytes[highest] > 1)) {
       fail(Errc::invalid, "{} holds {}, and one of its values does not fit in {}", quote(request.key),
            name_of(type), name_of(wanted));
     }

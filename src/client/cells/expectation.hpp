@@ -5,11 +5,11 @@
 
 namespace cairn::client {
 
-/// The stated type or, if that is bytes, the pointer's. Throws Invalid if they contradict each other.
+/// The stated type or, if that is bytes, the pointer's parts'. Throws Invalid if they contradict each other.
 Type memory_type(Pointer<const void> memory, Type stated);
 /// Throws Invalid unless the stated type is the pointer's, or the memory may hold anything.
 void check_cell_type(Pointer<const void> memory, Type stated);
-/// Whether they are integers of one width, of which one is signed.
+/// Whether they are integers of one width, of which one is signed or a boolean.
 bool differ_in_sign(Type one, Type other);
 
 /// Throws Invalid unless a block of this type and size meets the request's `type` and `whole`.

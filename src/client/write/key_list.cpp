@@ -9,7 +9,8 @@
 namespace cairn::client {
 
 std::size_t KeyList::add_block(std::string_view key, const Layout& layout, bool box) {
-  const auto [known, fresh] = layout_numbers_.try_emplace({layout.type, layout.shape}, layouts_.size());
+  const auto [known, fresh] =
+      layout_numbers_.try_emplace({layout.type, layout.shape, layout.fields}, layouts_.size());
   if (fresh) layouts_.push_back(layout);
   blocks_.push_back({.key_offset = keys_.size(),
                      .key_length = static_cast<std::uint32_t>(key.size()),

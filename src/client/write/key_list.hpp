@@ -66,7 +66,7 @@ class KeyList {
 
   std::string keys_;
   std::vector<Layout> layouts_;
-  std::map<std::pair<Type, std::vector<std::uint64_t>>, std::uint32_t> layout_numbers_;
+  std::map<std::tuple<Type, std::vector<std::uint64_t>, std::string>, std::uint32_t> layout_numbers_;
   std::deque<Block> blocks_;
   std::deque<Stretch> stretches_;
   std::deque<Frame> frames_;

@@ -2,6 +2,8 @@
 
 #include <cairn/types.hpp>
 
+#include "format/array/half.hpp"
+
 namespace cairn::format {
 
 /// Whether they are one type, or numbers that are held as bytes and bytes that may be those.
@@ -9,7 +11,7 @@ constexpr bool alike(Type one, Type other) {
   return one == other || held_as(one) == other || one == held_as(other);
 }
 
-/// Returns what `work` does for a zero of the C++ type that has the cell's form.
+/// Returns what `work` does for a zero of the C++ type that has the cell's form, or its parts' if complex.
 template <class Work>
 auto with_cell_type(Type type, const Work& work) {
   switch (type) {
@@ -19,6 +21,7 @@ auto with_cell_type(Type type, const Work& work) {
     case Type::f128_bytes:
     case Type::i128_bytes:
     case Type::u128_bytes:
+    case Type::boolean:
     case Type::u8:
       return work(std::uint8_t{});
     case Type::i8:
@@ -35,8 +38,12 @@ auto with_cell_type(Type type, const Work& work) {
       return work(std::int64_t{});
     case Type::u64:
       return work(std::uint64_t{});
+    case Type::f16:
+      return work(Half{});
+    case Type::c64:
     case Type::f32:
       return work(float{});
+    case Type::c128:
     case Type::f64:
       break;
   }

@@ -8,6 +8,7 @@
 #undef cairn_get
 
 _Static_assert(CAIRN_OTHER == -1, "");
+_Static_assert(CAIRN_F16 == 16 && CAIRN_C64 == 17 && CAIRN_C128 == 18 && CAIRN_BOOL == 19, "types");
 _Static_assert(CAIRN_F16_BYTES == 11 && CAIRN_F80_BYTES == 12 && CAIRN_F128_BYTES == 13 &&
                    CAIRN_I128_BYTES == 14 && CAIRN_U128_BYTES == 15,
                "");
@@ -201,6 +202,7 @@ cairn_code cairn_commit_ready(const cairn_transaction*, int64_t, bool*);
 cairn_code cairn_commit(cairn_transaction*);
 cairn_code cairn_abort(cairn_transaction*, const char*);
 cairn_code cairn_stats(const cairn_transaction*, cairn_write_stats*);
+cairn_code cairn_peek(const cairn_run*, const cairn_participant*, cairn_version**);
 cairn_code cairn_restart(const cairn_run*, const cairn_participant*, cairn_version**);
 cairn_code cairn_open_version(const cairn_run*, uint64_t, cairn_version**);
 cairn_code cairn_on_device(const cairn_version*, cairn_device_copy*, void*, cairn_version**);

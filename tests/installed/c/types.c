@@ -21,6 +21,10 @@ int main(int count, char** words) {
   OK(cairn_put_borrowed(transaction, "borrowed", doubles, sizeof doubles, NULL));
   for (int i = 0; i < 32; ++i) wide[i] = i / 3.0L;
   OK(cairn_put(transaction, "wide", wide, sizeof wide, NULL));
+  __extension__ double _Complex waves[2] = {1, 2};
+  bool flags[2] = {true, false};
+  OK(cairn_put(transaction, "waves", waves, sizeof waves, NULL));
+  OK(cairn_put(transaction, "flags", flags, sizeof flags, NULL));
   commit(transaction);
 
   cairn_version* version = open_version(run, 1);
@@ -49,6 +53,13 @@ int main(int count, char** words) {
   FAILS(cairn_get(version, "wide", 0, doubles, sizeof doubles), CAIRN_INVALID, "not 64-bit reals");
   OK(cairn_get(version, "wide", sizeof wide[0], wide, sizeof wide[0]));
   CHECK(wide[0] == 1 / 3.0L);
+  bool found = false;
+  OK(cairn_stat(version, "waves", NULL, &layout, &found));
+  CHECK(layout.type == CAIRN_C128);
+  OK(cairn_stat(version, "flags", NULL, &layout, &found));
+  CHECK(layout.type == CAIRN_BOOL);
+  OK(cairn_get(version, "waves", 0, doubles, sizeof waves));
+  CHECK(doubles[2] == 2 && doubles[3] == 0);
   cairn_close_version(version);
   cairn_close_run(run);
 }

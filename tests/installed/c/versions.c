@@ -31,6 +31,9 @@ static void two_ranks(const cairn_run* run) {
   commit(first);
   const cairn_participant stranger = {sizeof stranger, 0, 1, "job-2"};
   FAILS(cairn_begin(other, 2, &stranger, NULL, &second), CAIRN_REFUSED, "job-1");
+  OK(cairn_peek(other, &stranger, &version));
+  CHECK(cairn_describe_version(version)->version == 1);
+  cairn_close_version(version);
   cairn_close_run(other);
 
   const cairn_participant heir = {sizeof heir, .take_over = true};

@@ -37,6 +37,7 @@ contains
     call cairn_put_box(tx, 'rho', right(1:0, :), [50, 50])
     call cairn_put_box(tx, 'ids', [huge(far), 7_int64], [far])
     call cairn_put_box(tx, 'psi', [(1.0, 2.0), (3.0, 4.0), (5.0, 6.0)], [0])
+    call cairn_put_box(tx, 'split', reshape([1.0, 2.0, 3.0, 4.0], [2, 2]), [0, 0])
 
     call cairn_put_box(tx, 'bad', left, [1], stat=stat, errmsg=message)
     call failed(cairn_invalid, 'lower needs one number')
@@ -121,11 +122,16 @@ contains
     complex :: psi(2)
 
     call cairn_list_arrays(version, listed)
-    call check(size(listed) == 3 .and. listed(1)%name == 'ids' .and. listed(3)%name == 'rho', 'the arrays')
-    call check(all(listed(2)%bounds%upper == [1, 2]), 'the added dimension')
+    call check(size(listed) == 4 .and. listed(1)%name == 'ids' .and. listed(3)%name == 'rho', 'the arrays')
+    call check(all(listed(2)%bounds%upper == [2]) .and. listed(2)%type == cairn_c64, 'a complex array')
     call cairn_open_array(version, 'psi', array)
     call cairn_read(array, psi, [1])
     call check(all(psi == [(3.0, 4.0), (5.0, 6.0)]), 'complex cells')
+    call cairn_history(run, 'psi', [2], samples)
+    call check(samples(1)%value == 5 .and. samples(1)%imaginary == 6, 'a complex sample')
+    call cairn_open_array(version, 'split', array)
+    call cairn_read(array, psi, [0])
+    call check(all(psi == [(1.0, 2.0), (3.0, 4.0)]), 'complex cells that were saved as pairs')
     call cairn_history(run, 'ids', [far], samples)
     call check(size(samples) == 1 .and. samples(1)%exact == huge(far), 'a 64-bit cell')
   end subroutine

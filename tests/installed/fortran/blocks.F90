@@ -61,6 +61,8 @@ contains
     complex(real32) :: c4
     complex(real64) :: c8(3)
     logical :: flags(2)
+    logical(1) :: bools(2)
+    complex(real32) :: pairs(2, 3)
 
     call cairn_begin(run, 1, tx)
     call cairn_put(tx, 'i1', [-1_int8, 2_int8])
@@ -72,6 +74,8 @@ contains
     call cairn_put(tx, 'c4', (1.0, 2.0))
     call cairn_put(tx, 'c8', [(1d0, 2d0), (3d0, 4d0), (5d0, 6d0)])
     call cairn_put(tx, 'flags', [.true., .false.])
+    call cairn_put(tx, 'bools', [.true._1, .false._1])
+    call cairn_put(tx, 'pairs', reshape([(real(i4), i4 = 1, 12)], [2, 2, 3]))
     call cairn_put(tx, 'empty', r8(2:1))
 #ifdef __GFC_REAL_16__
     call cairn_put(tx, 'r16', [0.1_real128, 2.0_real128])
@@ -98,12 +102,17 @@ contains
     call check(c8(1) == (3d0, 4d0), 'one complex element')
     call cairn_get(version, 'flags', flags)
     call check(flags(1) .and. .not. flags(2), 'logicals')
+    call cairn_get(version, 'bools', bools)
+    call check(logical(bools(1) .and. .not. bools(2)), 'logicals of a byte')
+    call cairn_get(version, 'pairs', pairs)
+    call check(pairs(2, 3) == (11.0, 12.0), 'complex numbers that were saved as pairs')
     call expect_layout('i1', cairn_i8, [2])
     call expect_layout('i2', cairn_i16, [2])
     call expect_layout('i4', cairn_i32, [integer ::])
     call expect_layout('i8', cairn_i64, [2])
     call expect_layout('r4', cairn_f32, [2])
-    call expect_layout('c8', cairn_f64, [2, 3])
+    call expect_layout('c8', cairn_c128, [3])
+    call expect_layout('bools', cairn_bool, [2])
     call expect_layout('empty', cairn_f64, [0])
 #ifdef __GFC_REAL_16__
     block

@@ -61,6 +61,8 @@ contains
     call cairn_commit(tx, stats)
     call check(stats%bytes == 12 .and. stats%stored_bytes > 0 .and. stats%finished_ns > 10_int64**18, 'stats')
 
+    call cairn_peek(run, version, found, cairn_participant(0, 1, 'onlooker'))
+    call check(found .and. version%info%id == 1, 'a peek at the run of another job')
     call cairn_restart(run, version, found, cairn_participant(take_over=.true.))
     associate (info => version%info)
       call check(found .and. info%id == 1 .and. info%ranks == 2 .and. info%job == 'job-1', 'the restart')

@@ -84,6 +84,46 @@ TEST_F(Api, EveryPutRecordsTheTypeOfItsNumbers) {
   }
 }
 
+TEST_F(Api, ComplexNumbersAreElementsOrPairsOfReals) {
+  using cairn::Type;
+  using Complex = std::complex<double>;
+  const std::vector<Complex> waves{{1, 2}, {3, 4}, {5, 6}};
+  auto tx = run.begin(1);
+  tx.put("whole", waves, {3});
+  tx.put("pairs", waves, {3, 2});
+  tx.put_box("whole", {{0}, {3}}, {waves.data(), Type::c128});
+  tx.put_box("pairs", {{0, 0}, {2, 3}}, {waves.data(), Type::f64, {8, 16}});
+  tx.commit();
+  const auto version = run.open(1);
+  EXPECT_EQ(version.stat("whole")->layout.type, Type::c128);
+  EXPECT_EQ(version.stat("pairs")->layout.type, Type::f64);
+  for (const char* name : {"whole", "pairs"}) {
+    std::vector<Complex> back(3);
+    version.get(name, 0, back.data(), 48);
+    EXPECT_EQ(back, waves);
+    const auto gaps = version.array(name).read_with_gaps({{1}, {3}}, {back.data(), Type::c128});
+    EXPECT_EQ(back, (std::vector<Complex>{{3, 4}, {5, 6}, {5, 6}}));
+    EXPECT_EQ(gaps.at(0).start, cairn::Point{3});
+    EXPECT_EQ(version.array(name).cell<Complex>({1}), waves[1]);
+    EXPECT_THROW(version.array(name).cell<std::complex<float>>({1}), Invalid);
+  }
+  Complex shifted;
+  EXPECT_THROW(version.get("whole", 8, shifted), Invalid);
+}
+
+TEST_F(Api, OnlyZerosAndOnesAreReadAsBooleans) {
+  auto tx = run.begin(1);
+  tx.put("flags", std::array{true, false});
+  tx.put("counts", std::vector<std::uint8_t>{1, 2});
+  tx.commit();
+  const auto version = run.open(1);
+  EXPECT_EQ(version.stat("flags")->layout.type, cairn::Type::boolean);
+  bool flag = false;
+  version.get("counts", 0, flag);
+  EXPECT_TRUE(flag);
+  EXPECT_THROW(version.get("counts", 1, flag), Invalid);
+}
+
 TEST_F(Api, EveryCallSeesTheTypeOfItsMemory) {
   using cairn::Type;
   const std::vector<double> reals(64, 1.5);

@@ -1,0 +1,95 @@
+"""Complex numbers, float16, booleans and records."""
+
+import io
+import json
+import subprocess
+from typing import Any, Literal
+
+import numpy as np
+import pytest
+
+import cairn
+
+from .support import assert_same, save
+
+PARTICLE = np.dtype([("id", "i8"), ("alive", "?"), ("x", "f4", (3,)),
+                     ("kind", [("name", "S5"), ("z", ">u2")])], align=True)
+
+
+def wave(edge: int, dtype: str) -> Any:
+    x, y, z = np.ogrid[:edge, :edge, :edge]
+    values = np.exp(1j * (0.11 * x + 0.07 * y * np.cos(0.02 * z))) * (2 + np.sin(0.05 * (x + z)))
+    return (values if dtype[0] == "c" else values.real > 0 if dtype == "?" else values.real).astype(dtype)
+
+
+def particles(*shape: int) -> Any:
+    values = np.zeros(shape, PARTICLE)
+    values["id"] = np.arange(values.size).reshape(shape)
+    values["x"][..., 1] = values["id"] / 8
+    values["kind"] = (b"iron", 26)
+    return values
+
+
+@pytest.mark.parametrize("dtype", ["c8", "c16", "f2", "?"])
+def test_they_come_back_from_blocks_boxes_and_commands(run: cairn.Run, dtype: str) -> None:
+    values = wave(40, dtype)
+    with run.begin(1) as tx:
+        tx.put_many({"dense": values, "turned": values.T, "small": values[0, 0]})
+        tx.put_box("u", (0, 0, 0), values[:20])
+        tx.put_box("u", (20, 0, 0), np.asfortranarray(values[20:]))
+    version = run.open(1)
+    assert_same(version.get("turned"), values.T)
+    assert_same(version.get("small"), values[0, 0])
+    assert_same(version.get("dense", np.empty_like(values, order="F")), values)
+    assert_same(version["dense"][3:, ::7, 5], values[3:, ::7, 5])
+    assert_same(version.array("u").read().values, values)
+    assert run.history("u", (21, 2, 3))[0].value == values[21, 2, 3]
+
+    read = ["cairn", "read", run.name, "1", "u", "39:41,2,3", "--format=npy", "--fill=1"]
+    npy = subprocess.check_output(read)
+    assert_same(np.load(io.BytesIO(npy)).ravel(), np.array([values[39, 2, 3], 1], dtype))
+    sample, = json.loads(subprocess.check_output(["cairn", "history", run.name, "u", "39,2,3", "--json"]))
+    assert np.complex64(sample["value"]) == np.complex64(values[39, 2, 3])
+
+
+@pytest.mark.parametrize("effort", ["fast", "best"])
+@pytest.mark.parametrize("dtype", ["c8", "c16"])
+def test_complex_numbers_shrink_as_their_parts_do(run: cairn.Run, dtype: str,
+                                                  effort: Literal["fast", "best"]) -> None:
+    values = wave(48, dtype)
+    with cairn.connect(effort=effort) as store:
+        run = store.run(run.name)
+        whole = save(run, 1, u=values)
+        assert whole.info.stored_bytes < 1.1 * save(run, 2, re=values.real, im=values.imag).info.stored_bytes
+        assert_same(whole.get("u"), values)
+
+
+def test_records_keep_their_fields(run: cairn.Run) -> None:
+    values = particles(300, 70)
+    renamed = values.view([("raw", f"S{PARTICLE.itemsize}")])
+    version = save(run, dense=values, renamed=renamed, strided=values[::2].T, none=values[:0],
+                   one=values[1, 2])
+    assert_same(version.get("dense"), values)
+    assert_same(version.get("renamed"), renamed)
+    assert_same(version.get_many(["strided"])["strided"], values[::2].T)
+    assert_same(version.get("none"), values[:0])
+    assert_same(version.get("one"), values[1, 2:3])
+    assert_same(version["dense"][5:250:3, 7], values[5:250:3, 7])
+    assert_same(version["dense"].read(out=np.empty_like(values, order="F")), values)
+    assert version.read("dense") == values.tobytes()
+    with pytest.raises(cairn.Invalid, match="fields"):
+        version.get("renamed", np.empty_like(values))
+
+
+def test_a_box_of_records_is_refused(run: cairn.Run) -> None:
+    with pytest.raises(cairn.Invalid, match="put each field"), run.begin(1) as tx:
+        tx.put_box("p", (0,), particles(4))
+
+
+def test_a_peek_claims_nothing(run: cairn.Run) -> None:
+    assert run.peek() is None
+    save(run, 1, u=b"one")
+    with cairn.connect() as other, run.begin(2) as tx:
+        seen = other.run(run.name).peek()
+        assert seen is not None and seen.read("u") == b"one"
+        tx.put("u", b"two")
