@@ -449,6 +449,8 @@ CAIRN_API cairn_code cairn_history(const cairn_run* run, const char* array, uint
 
 CAIRN_API cairn_code cairn_newest(const cairn_run* run, uint64_t* id, bool* found);
 CAIRN_API cairn_code cairn_newest_fit(const cairn_run* run, uint64_t* id, bool* found);
+/// The newest fit version with that step that is not abandoned.
+CAIRN_API cairn_code cairn_at_step(const cairn_run* run, int64_t step, uint64_t* id, bool* found);
 /// The lowest committed version above `after` (any, if that is NULL). Not found if `limit_ms` passed first.
 CAIRN_API cairn_code cairn_wait_next(const cairn_run* run, const uint64_t* after, int64_t limit_ms,
                                      uint64_t* id, bool* found);

@@ -261,6 +261,9 @@ class CAIRN_API Run {
   std::optional<VersionId> newest() const;
   /// The restart point. Throws Refused if there are versions and every one is unfit or abandoned.
   std::optional<VersionId> newest_fit() const;
+  /// The newest fit version with that step that is not abandoned, as in `run.open(run.at_step(500))`. Throws
+  /// NotFound if there is none.
+  VersionId at_step(std::int64_t step) const;
   /// Throws NotFound unless the version is committed.
   Version open(VersionId version) const;
   /// The lowest committed version above `after` (any, if none is given). Empty if `limit` passed first.

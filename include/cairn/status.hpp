@@ -41,6 +41,7 @@ struct OpenStatus {
   std::uint32_t arrived = 0;
   std::uint32_t finished = 0;
   std::vector<AwaitedRanks> awaited;  ///< The 16 that have been idle longest.
+  std::optional<std::int64_t> step;
 };
 
 /// What runs take. Quotas go by the same figures.
@@ -66,8 +67,10 @@ struct RunStatus {
   std::uint64_t unpersisted_versions = 0;
   std::optional<VersionId> newest_committed;  ///< It may be persisted too.
   std::optional<VersionId> newest_persisted;
-  VersionTimes times;            ///< Of the newest committed version.
-  Millis oldest_unpersisted{0};  ///< How long ago that one committed.
+  VersionTimes times;                          ///< Of the newest committed version.
+  Millis oldest_unpersisted{0};                ///< How long ago that one committed.
+  std::optional<std::int64_t> committed_step;  ///< Of `newest_committed`.
+  std::optional<std::int64_t> persisted_step;
   Usage usage;
 };
 

@@ -111,7 +111,7 @@ Offer offer_value(const Typed& typed, const Parameter& parameter, const std::str
     boost::split(offer.candidates, value, [](char c) { return c == '|'; });
     std::erase(offer.candidates, "PATTERN");
   } else if (parameter.help != new_version_parameter.help &&
-             (value == "RUN" || value == "VERSION" || value == "KEY" || parameter.usage == "--after ID")) {
+             (value == "RUN" || value == "VERSION" || value == "KEY")) {
     if (auto found = attempt([&] { return from_store(typed, parameter, start); }); found.ok())
       offer.candidates = std::move(found.value());
   }

@@ -56,10 +56,12 @@ RunStatus status_of(const CoordinatorState& state, const std::string& name) {
     const Record& record = state.ledger.at(txn);
     if (!status.newest_committed) {
       status.newest_committed = version;
+      status.committed_step = record.step;
       status.times = record.times;
     }
     if (record.archived()) {
       status.newest_persisted = version;
+      status.persisted_step = record.step;
       break;
     }
   }
@@ -159,7 +161,8 @@ Activity overview(const CoordinatorState& state, const OpenVersions& versions, c
     activity.prefixes = largest_prefixes(state.ledger, versions, caller, std::min(options.runs, most_runs));
 
   for (const auto& [txn, version] : versions.all()) {
-    if (shown(version.record.run)) activity.open.push_back(explain(state, version, pace));
+    if (shown(version.record.run))
+      activity.open.emplace_back(explain(state, version, pace)).step = version.record.step;
   }
   std::ranges::sort(activity.open, {},
                     [](const OpenStatus& open) { return std::pair(-open.age, open.version); });

@@ -38,6 +38,8 @@ Json json_of(const RunStatus& run) {
           {"versions", run.versions},
           {"newest_committed", or_null(run.newest_committed)},
           {"newest_persisted", or_null(run.newest_persisted)},
+          {"committed_step", or_null(run.committed_step)},
+          {"persisted_step", or_null(run.persisted_step)},
           {"unpersisted_versions", run.unpersisted_versions},
           {"oldest_unpersisted_s", seconds(run.oldest_unpersisted)},
           {"usage", monitor::json_of(run.usage)},
@@ -54,6 +56,7 @@ Json json_of(const OpenStatus& open) {
   }
   return {{"run", open.run},
           {"version", open.version},
+          {"step", or_null(open.step)},
           {"job", open.job},
           {"waiting_for", name_of(open.waiting_for)},
           {"why", open.why},

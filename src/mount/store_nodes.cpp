@@ -1,6 +1,7 @@
 // The folders whose children come and go: the top, and each run's.
 #include <charconv>
 
+#include "base/step_name.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/tree/digest.hpp"
 #include "mount/names.hpp"
@@ -48,12 +49,13 @@ class RunFolder : public Node {
  protected:
   std::unique_ptr<Node> child_for(const std::string& text) const override {
     const auto id = id_named(text);
-    if (!id) return nullptr;
-    auto opened = attempt([&] { return run_.open(*id); });
+    auto step = attempt([&] { return step_named(text); });
+    if (!id && (!step.ok() || !step.value())) return nullptr;
+    auto opened = attempt([&] { return run_.open(id ? *id : run_.at_step(*step.value())); });
     if (opened.code() == Errc::not_found) return nullptr;
     const VersionInfo& info = opened.value().info();
     const std::string which =
-        fmt::format("{} {} {} {}", *id, info.attempt, info.times.opened.count(), info.job);
+        fmt::format("{} {} {} {} {}", text, info.version, info.attempt, info.times.opened.count(), info.job);
     return folder_of(opened.value(), identity_below(which), shared_);
   }
 

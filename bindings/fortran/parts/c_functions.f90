@@ -256,6 +256,13 @@ module cairn_c_functions
       integer(c_int64_t), intent(inout) :: id
       logical(c_bool), intent(inout), optional :: found
     end function
+    integer(c_int32_t) function c_at_step(run, step, id, found) bind(c, name='cairn_at_step')
+      import
+      type(c_ptr), value :: run
+      integer(c_int64_t), value :: step
+      integer(c_int64_t), intent(inout) :: id
+      logical(c_bool), intent(inout), optional :: found
+    end function
     integer(c_int32_t) function c_wait_next(run, after, limit_ms, id, found) bind(c, name='cairn_wait_next')
       import
       type(c_ptr), value :: run

@@ -4,7 +4,7 @@ module cairn_versions
   implicit none
   private
   public :: cairn_newest, cairn_wait_next, cairn_list_versions, cairn_outcome, cairn_abort_version, cairn_mark
-  public :: cairn_persist, cairn_evict, cairn_stage, cairn_verify
+  public :: cairn_at_step, cairn_persist, cairn_evict, cairn_stage, cairn_verify
 
   type, public :: cairn_verify_report
     integer(int64) :: segments = 0, bad_shards = 0, bad_archive_segments = 0, unreadable_segments = 0
@@ -35,6 +35,27 @@ contains
     else
       code = c_newest(run%handle, id, answer)
     end if
+    call tell(found, answer)
+    call finish(code, stat, errmsg)
+  end subroutine
+
+  !> The newest fit version with that step that is not abandoned.
+  subroutine cairn_at_step(run, step, id, found, stat, errmsg)
+    type(cairn_run), intent(in) :: run
+    class(*), intent(in) :: step
+    integer(int64), intent(out) :: id
+    logical, intent(out), optional :: found
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    logical(c_bool), allocatable :: answer
+    integer(int64) :: number
+    integer :: code
+
+    id = 0
+    code = cairn_ok
+    number = integer_from(step, 'step', code)
+    call ask(found, answer)
+    if (code == cairn_ok) code = c_at_step(run%handle, number, id, answer)
     call tell(found, answer)
     call finish(code, stat, errmsg)
   end subroutine

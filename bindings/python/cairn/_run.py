@@ -87,6 +87,10 @@ class Run:
         """The restart point. Raises Refused if there are versions and every one is unfit or abandoned."""
         return self._native.newest_fit()
 
+    def at_step(self, step: int) -> int:
+        """The newest fit version with that step that is not abandoned. Raises NotFound if there is none."""
+        return self._native.at_step(step)
+
     def open(self, version: int | None = None) -> Version:
         """A committed version. Raises NotFound if there is none such.
 

@@ -32,6 +32,7 @@ class OpenStatus:
     finished: int
     awaited: list[AwaitedRanks]
     """The 16 that have been idle longest."""
+    step: int | None
 
 
 @dataclass(frozen=True, slots=True)
@@ -46,6 +47,9 @@ class RunStatus:
     """Of the newest committed version."""
     oldest_unpersisted: float
     """How long ago that one committed."""
+    committed_step: int | None
+    """Of `newest_committed`."""
+    persisted_step: int | None
 
 
 @dataclass(frozen=True, slots=True)

@@ -57,6 +57,11 @@ py::object meet(const RunHandle& self, py::handle who) {
   return version ? py::cast(Handle(std::move(*version))) : py::none();
 }
 
+VersionId at_step(const RunHandle& self, py::handle given) {
+  return self.use(
+      [step = to_whole<std::int64_t>(given, "the step")](const Run& run) { return run.at_step(step); });
+}
+
 Handle<Version> open(const RunHandle& self, py::handle id) {
   return Handle(self.use([version = to_version(id)](const Run& run) { return run.open(version); }));
 }
@@ -135,6 +140,7 @@ void define_run(py::module_& module) {
       .def("peek", meet<&Run::peek>)
       .def("newest", getter<&Run::newest, Run>)
       .def("newest_fit", getter<&Run::newest_fit, Run>)
+      .def("at_step", at_step)
       .def("open", open)
       .def("wait_next", wait_next)
       .def("versions", getter<&Run::versions, Run>)

@@ -17,6 +17,7 @@ py::object to_python(const AwaitedRanks& ranks) {
 py::object to_python(const OpenStatus& open) {
   return record({{"run", open.run},
                  {"version", open.version},
+                 {"step", open.step},
                  {"job", open.job},
                  {"waiting_for", open.waiting_for},
                  {"why", open.why},
@@ -36,6 +37,8 @@ py::object to_python(const RunStatus& run) {
                  {"unpersisted_versions", run.unpersisted_versions},
                  {"newest_committed", run.newest_committed},
                  {"newest_persisted", run.newest_persisted},
+                 {"committed_step", run.committed_step},
+                 {"persisted_step", run.persisted_step},
                  {"times", run.times},
                  {"oldest_unpersisted", run.oldest_unpersisted}});
 }

@@ -44,7 +44,10 @@ void print_some(std::string_view label, const std::vector<T>& items, const auto&
 std::string count(std::uint64_t number, std::string_view noun) {
   return fmt::format("{} {}{}", number, noun, number == 1 ? "" : "s");
 }
-std::string or_dash(std::optional<VersionId> id) { return id ? std::to_string(*id) : "-"; }
+std::string with_step(std::optional<VersionId> id, std::optional<std::int64_t> step) {
+  if (!id) return "-";
+  return step ? fmt::format("{} (step {})", *id, *step) : std::to_string(*id);
+}
 std::string or_dash(std::optional<Millis> time) { return time ? format_roughly(*time) : "-"; }
 
 std::string drain_text(const ClusterStatus& status) {
@@ -60,8 +63,9 @@ std::string drain_text(const ClusterStatus& status) {
 }
 
 std::string open_text(const OpenStatus& open) {
-  return fmt::format("{} {}, open {} with {} of {} finished, waits for {}", printable(open.run), open.version,
-                     format_roughly(open.age), open.finished, count(open.ranks, "rank"), printable(open.why));
+  return fmt::format("{} {}, open {} with {} of {} finished, waits for {}", printable(open.run),
+                     with_step(open.version, open.step), format_roughly(open.age), open.finished,
+                     count(open.ranks, "rank"), printable(open.why));
 }
 
 std::string exposure_text(const Exposure& exposure) {
@@ -88,7 +92,8 @@ void print_activity(const ClusterStatus& status) {
   std::vector<Row> runs{{"RUN", "COMMITTED", "PERSISTED", "LAST COMMIT", "ITS STALL", "FOR ROOM"}};
   for (const RunStatus& run : activity.runs) {
     const auto ago = between(run.times.decided, activity.now);
-    runs.push_back({printable(run.run), or_dash(run.newest_committed), or_dash(run.newest_persisted),
+    runs.push_back({printable(run.run), with_step(run.newest_committed, run.committed_step),
+                    with_step(run.newest_persisted, run.persisted_step),
                     ago ? format_roughly(*ago) + " ago" : "-",
                     or_dash(between(run.times.opened, run.times.decided)),
                     ago ? format_roughly(run.times.room_wait) : "-"});
@@ -104,7 +109,7 @@ void print_activity(const ClusterStatus& status) {
     const std::string last =
         times.last_rank ? fmt::format("rank {} on {}", *times.last_rank, times.last_host) : "";
     recent.push_back(
-        {printable(run), std::to_string(info.version), name_of(info.state),
+        {printable(run), with_step(info.version, info.step), name_of(info.state),
          info.stored_bytes > 0 ? format_size(info.bytes) : "-", or_dash(between(times.opened, times.decided)),
          or_dash(between(times.opened, times.arrived)), format_roughly(times.room_wait),
          or_dash(between(times.finished, times.decided)), or_dash(between(times.decided, times.persisted)),

@@ -23,9 +23,8 @@ std::string text_or_dash(const std::optional<Number>& number) {
 void history(const Arguments& arguments) {
   const std::string array = *arguments.text("ARRAY");
   const Point cell = parse_cell(*arguments.text("CELL"));
-  const VersionId first = arguments.number("--first").value_or(0);
-  const VersionId last = arguments.number("--last").value_or(UINT64_MAX);
   const Run run = connect(arguments).run(*arguments.text("RUN"));
+  const auto [first, last] = find_range(run, arguments);
   const auto samples =
       with_progress("reading versions", [&] { return run.history(array, cell, first, last); });
   if (std::ranges::none_of(samples, &Sample::covered)) {
@@ -62,8 +61,8 @@ Command history_command() {
           {run_parameter,
            {"ARRAY", "The array's name"},
            {"CELL", "Its coordinates, with commas between them"},
-           {"--first ID", "The lowest version [the oldest]"},
-           {"--last ID", "The highest version [the newest]"},
+           {"--first VERSION", "The lowest ID or step:N [the oldest]"},
+           {"--last VERSION", "The highest ID or step:N [the newest]"},
            json_parameter,
            archive_parameter},
           {"cairn history supernova level/2/density 17,40,3",

@@ -101,7 +101,7 @@ Command put_command() {
                {"--command KEY=COMMAND...", "Put what this bash command prints, and abort if it fails"},
                {"--allow-empty", "Commit a version with no data even after one that has some"},
                {"--allow-pipe", "Read pipes and devices, and commit even if their producer failed"},
-               {"--base VERSION", "Also have the blocks of this ID, newest or restart"},
+               {"--base VERSION", "Also have the blocks of this ID, step:N, newest or restart"},
                {"--erase KEY...", "Leave out a block of the base; may be repeated"}}),
           {"cairn put supernova next density=rho.bin --step 7000 --time 0.35 --job $token",
            "cairn put supernova next --command 'state.tar=tar c state'",

@@ -56,24 +56,31 @@ std::optional<Json> describe_next(const Run& run, std::optional<VersionId>& last
 }
 
 void watch(const Arguments& arguments) {
-  std::optional<VersionId> last = arguments.number("--after");
-  if (last && arguments.has("--all")) fail(Errc::invalid, "give --after or --all, not both");
+  const std::optional<std::string> start = arguments.text("--after");
+  if (start && arguments.has("--all")) fail(Errc::invalid, "give --after or --all, not both");
   const auto count = arguments.number("--count");
   const Millis limit = arguments.timeout().value_or(Millis::max());
   const Run run = connect(arguments).run(*arguments.text("RUN"));
+  // A pipe's reader takes the whole line for the ID.
+  const bool steps = arguments.has("--steps") || ::isatty(STDOUT_FILENO) != 0;
+  std::optional<VersionId> last;
 
   for (std::uint64_t printed = 0; printed != count; ++printed) {
     const auto line = with_progress("waiting for a version", [&] {
       const Instant end = after(limit);
       const TimeLimit hard_limit(arguments.timeout(), "the store does not answer");
       const std::jthread reader = end_with_reader();
-      if (!last && printed == 0 && !arguments.has("--all"))
-        last = through_outages(end, [&] { return run.newest(); });
-      return describe_next(run, last, arguments.has("--json"), end);
+      if (printed == 0 && !arguments.has("--all"))
+        last =
+            through_outages(end, [&] { return start ? last_bound(run, *start, "--after") : run.newest(); });
+      return describe_next(run, last, steps || arguments.has("--json"), end);
     });
     if (!line)
       fail(Errc::unavailable, "run '{}' had no new version for {}", run.name(), format_duration(limit));
-    arguments.has("--json") ? print_json(*line) : print_line("{}", line->at("version").get<VersionId>());
+    const Json step = line->value("step", Json());
+    arguments.has("--json") ? print_json(*line)
+                            : print_line("{}{}", line->at("version").get<VersionId>(),
+                                         step.is_null() ? "" : " step:" + step.dump());
     flush_out();
   }
 }
@@ -84,7 +91,8 @@ Command watch_command() {
   return {"watch",
           "Print each new version's ID as it commits",
           {run_parameter,
-           {"--after ID", "Start above this ID [the newest]"},
+           {"--after VERSION", "Start above this ID or step:N [the newest]"},
+           {"--steps", "Print each step after its ID [on a terminal]"},
            {"--all", "Start with the run's first version"},
            {"--count N", "Exit after this many [never]"},
            {"--json", "Print one JSON object a line"},

@@ -88,6 +88,7 @@ Command evict_command();
 Command stage_command();
 Command abort_command();
 Command mark_command();
+Command rewind_command();
 Command prune_command();
 Command retain_command();
 Command verify_command();

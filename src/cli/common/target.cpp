@@ -1,7 +1,10 @@
 #include "cli/common/target.hpp"
 
+#include <unistd.h>
+
 #include <thread>
 
+#include "base/step_name.hpp"
 #include "base/units.hpp"
 #include "cli/common/output.hpp"
 #include "cli/common/waiting.hpp"
@@ -11,10 +14,10 @@
 namespace cairn::cli {
 namespace {
 
-/// Empty for newest and restart.
+/// Empty for newest, restart and a step.
 std::optional<VersionId> id_in(const std::string& word, std::string_view what) {
-  if (word == "newest" || word == "restart") return std::nullopt;
-  return parse_unsigned(word, fmt::format("{}, unless it is newest or restart,", what));
+  if (word == "newest" || word == "restart" || step_named(word)) return std::nullopt;
+  return parse_unsigned(word, fmt::format("{}, unless it is step:N, newest or restart,", what));
 }
 
 /// Set while a command runs.
@@ -24,6 +27,27 @@ std::optional<VersionId> choose_newest(const Run& run, bool fit) {
   const auto found = fit ? run.newest_fit() : run.newest();
   if (found) note_chosen(run, *found);
   return found;
+}
+
+std::optional<VersionId> last_up_to(const Run& run, std::int64_t step) {
+  const auto found =
+      client::RunHandle::of(run).context->ask(commit::query::AtStep{run.name(), step, true}).records;
+  return found.empty() ? std::nullopt : std::optional(found.front().version);
+}
+
+/// A script means the IDs that it gives, but a person may have meant a step.
+void tell_if_step(const Run& run, VersionId id) {
+  if (::isatty(STDERR_FILENO) == 0 || !std::in_range<std::int64_t>(id)) return;
+  try {
+    const VersionId other = run.at_step(static_cast<std::int64_t>(id));
+    const auto step =
+        client::RunHandle::of(run).context->ask(commit::query::Open{run.name(), id}).records.at(0).step;
+    if (step && std::cmp_not_equal(*step, id))
+      tell(fmt::format("version {0} is step {1}; for step {0}, which is version {2}, give step:{0}", id,
+                       *step, other));
+  } catch (const Error& error) {
+    if (error.code() == Errc::unavailable) throw;
+  }
 }
 
 }  // namespace
@@ -85,19 +109,39 @@ void note_start(const Run& run, VersionId version, bool restores, const std::str
 
 Target find_target(const Arguments& arguments) {
   const std::string word = *arguments.text("VERSION");
-  const bool named = id_in(word, "VERSION").has_value();
+  const std::optional<VersionId> id = id_in(word, "VERSION");
   const Run run = connect(arguments).run(*arguments.text("RUN"));
-  return {run, existing_version(run, word, "VERSION"), named};
+  if (id) with_progress("finding the version", [&] { tell_if_step(run, *id); });
+  return {run, existing_version(run, word, "VERSION"), id.has_value()};
 }
 
 std::optional<VersionId> find_version(const Run& run, const std::string& word, std::string_view what) {
   if (const auto id = id_in(word, what)) return id;
+  if (const auto step = step_named(word)) return run.at_step(*step);
   return choose_newest(run, word == "restart");
 }
 
 VersionId existing_version(const Run& run, const std::string& word, std::string_view what) {
+  if (const auto step = step_named(word))
+    return with_progress("finding the step", [&] { return run.at_step(*step); });
   const auto id = id_in(word, what);
   return id ? *id : find_newest(run, word == "restart");
+}
+
+std::pair<VersionId, VersionId> find_range(const Run& run, const Arguments& arguments) {
+  const std::string from = arguments.text("--first").value_or("0");
+  const std::string to = arguments.text("--last").value_or(std::to_string(UINT64_MAX));
+  const auto last = last_bound(run, to, "--last");
+  if (!last) fail(Errc::not_found, "run {} has no version up to {}", quote(run.name()), to);
+  const auto step = step_named(from);
+  if (!step) return {existing_version(run, from, "--first"), *last};
+  const auto before = *step == INT64_MIN ? std::nullopt : last_up_to(run, *step - 1);
+  return {before ? *before + 1 : 0, *last};
+}
+
+std::optional<VersionId> last_bound(const Run& run, const std::string& word, std::string_view what) {
+  const auto step = step_named(word);
+  return step ? last_up_to(run, *step) : find_version(run, word, what);
 }
 
 VersionId find_newest(const Run& run, bool fit) {

@@ -9,7 +9,7 @@ namespace cairn::cli {
 
 inline const Parameter run_parameter{"RUN", "The run's name"};
 inline const Parameter version_parameter{
-    "VERSION", "An ID, newest, or restart for the newest that is not unfit or abandoned"};
+    "VERSION", "An ID, step:N, newest, or restart for the newest that is not unfit or abandoned"};
 inline const Parameter json_parameter{"--json", "Print JSON"};
 inline const Parameter archive_parameter{
     "--archive URL", "Read with no cluster: s3://BUCKET/PREFIX, a directory, or a file with an [archive]"};
@@ -40,11 +40,15 @@ void note_chosen(const Run& run, VersionId version);
 
 /// From RUN and VERSION. Throws NotFound if VERSION is newest or restart and there surely is none.
 Target find_target(const Arguments& arguments);
-/// From an ID, newest or restart. `what` names the word in a message. Empty if the run surely has no such
-/// newest.
+/// From an ID, step:N, newest or restart. `what` names the word in a message. Empty if the run surely has no
+/// such newest.
 std::optional<VersionId> find_version(const Run& run, const std::string& word, std::string_view what);
 /// The same, but it throws NotFound instead.
 VersionId existing_version(const Run& run, const std::string& word, std::string_view what);
+/// The IDs from --first to --last. The run need not have the very steps that they name.
+std::pair<VersionId, VersionId> find_range(const Run& run, const Arguments& arguments);
+/// The end of such a range. Empty if every step is higher.
+std::optional<VersionId> last_bound(const Run& run, const std::string& word, std::string_view what);
 /// The run's newest version, or its newest fit one. Throws NotFound likewise.
 VersionId find_newest(const Run& run, bool fit);
 /// Throws NotFound for a run with no committed version, and says whether the run exists at all.

@@ -35,6 +35,7 @@ std::optional<Number> signed_number(const Arguments& arguments, const std::strin
 
 /// A further line for a message, if the launcher gave the count of ranks.
 std::string launch_advice(const Arguments& arguments) {
+  if (!arguments.declares("--ranks")) return "";
   const auto launch = arguments.has("--ranks") ? std::nullopt : client::find_launch();
   if (!launch) return "";
   return fmt::format(
@@ -47,8 +48,8 @@ std::string launch_advice(const Arguments& arguments) {
 [[noreturn]] void fail_with_launch_advice(const Arguments& arguments, const Error& error) {
   const auto says = [&](const char* words) { return std::strstr(error.what(), words) != nullptr; };
   // Nothing marks such processes as ranks, so the first has taken the version for its own.
-  if ((says("already has version") || says("has a live writer")) && !arguments.has("--ranks") &&
-      !client::find_launch()) {
+  if ((says("already has version") || says("has a live writer")) && arguments.declares("--ranks") &&
+      !arguments.has("--ranks") && !client::find_launch()) {
     fail(
         error.code(),
         "{}\nThis command counts as a whole job. If several processes each write a part of one version, give "

@@ -40,6 +40,10 @@ std::optional<VersionId> Run::newest_fit() const {
   return id_of(find(*handle_, query::Newest{name(), true}));
 }
 
+VersionId Run::at_step(std::int64_t step) const {
+  return find(*handle_, query::AtStep{name(), step}).value().version;
+}
+
 Version Run::open(VersionId version) const {
   return Version(handle_->reader_of(readable(*handle_, version), false));
 }

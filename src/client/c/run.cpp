@@ -38,6 +38,18 @@ cairn_code cairn_newest_fit(const cairn_run* run, uint64_t* id, bool* found) {
   return find_version(run, id, found, "fit", [](const Run& ours) { return ours.newest_fit(); });
 }
 
+cairn_code cairn_at_step(const cairn_run* run, int64_t step, uint64_t* id, bool* found) {
+  return guarded([&] {
+    auto& result = given(id, "the place for the ID");
+    try {
+      result = of(run).at_step(step);
+      tell(found, true);
+    } catch (const NotFound&) {
+      if (!tell(found, false)) throw;
+    }
+  });
+}
+
 cairn_code cairn_wait_next(const cairn_run* run, const uint64_t* after, int64_t limit_ms, uint64_t* id,
                            bool* found) {
   return find_version(run, id, found, "later", [&](const Run& ours) {

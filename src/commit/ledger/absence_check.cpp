@@ -1,6 +1,7 @@
 #include "commit/ledger/absence_check.hpp"
 
 #include "base/text.hpp"
+#include "commit/ledger/line.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -30,8 +31,8 @@ bool awaits_archive(const Query& query) {
   return std::visit(
       []<class Question>(const Question&) {
         return asks_for_newest<Question> ||
-               among<Question, query::NextId, query::Runs, query::Mark, query::Lose, query::Abort,
-                     query::PlanPrune, query::Prune, query::GetRule, query::SetRule>;
+               among<Question, query::AtStep, query::NextId, query::Runs, query::Mark, query::Lose,
+                     query::Abort, query::PlanPrune, query::Prune, query::GetRule, query::SetRule>;
       },
       query);
 }
@@ -48,6 +49,9 @@ void check_gap(const Ledger& ledger, const Query& query) {
   const auto check = [&]<class Question>(const Question& question) {
     if constexpr (among<Question, query::Open>) {
       if (may_hide(ledger, question)) doubt(fmt::format("version {}", question.version), question.run);
+    } else if constexpr (among<Question, query::AtStep>) {
+      if (!question.or_lower && version_at(ledger, ledger.run(question.run), question.step) == nullptr)
+        doubt(fmt::format("fit version of step {}", question.step), question.run);
     } else if constexpr (among<Question, query::Versions>) {
       if (ledger.run(question.run).attempts.empty()) doubt("version", question.run);
     } else if constexpr (asks_for_newest<Question>) {

@@ -34,7 +34,7 @@ ArchivedCatalog::ArchivedCatalog(const Remains& remains)
 
 void ArchivedCatalog::check_answerable(const Query& query) {
   using namespace query;
-  if (is_one_of<Newest, Next, Open, ByTxn, Versions, Runs>(query)) return;
+  if (is_one_of<Newest, AtStep, Next, Open, ByTxn, Versions, Runs>(query)) return;
   refuse_without_cluster(is_one_of<Outcome>(query) ? "telling how an attempt ended" : "this request");
 }
 
@@ -52,8 +52,11 @@ Answer ArchivedCatalog::answer(const Query& query) const try {
     fail(Errc::corrupt, "the newest version of run {} is not known, as {}", quote(newest->run),
          gap_->describe());
   }
+  // What a gap may hide is taken for unfit, so a version that is found lies after it.
+  if (gap_ && is_one_of<query::AtStep>(query) && answer.records.empty())
+    fail(Errc::corrupt, "the version of that step is not known, as {}", gap_->describe());
   if (gap_ && has_nameless_packs_) check_whole(query, answer);
-  if (is_one_of<query::Newest, query::Next, query::Open>(query) && !answer.records.empty() &&
+  if (is_one_of<query::Newest, query::AtStep, query::Next, query::Open>(query) && !answer.records.empty() &&
       answer.records.front().state == State::committed) {
     fail(Errc::unavailable, "{} is committed, but not yet in the archive, as nodes that hold it were down",
          name_of(answer.records.front()));

@@ -80,4 +80,8 @@ const Record* restart_point(const Ledger& ledger, const Ledger::Run& run) {
   return RunLine(ledger, run).newest_fit();
 }
 
+const Record* version_at(const Ledger& ledger, const Ledger::Run& run, std::int64_t step) {
+  return newest_fit(ledger, run, [step](const Record& record) { return record.step == step; });
+}
+
 }  // namespace cairn::commit

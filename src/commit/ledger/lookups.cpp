@@ -1,5 +1,7 @@
 #include "commit/ledger/lookups.hpp"
 
+#include <ranges>
+
 #include "base/serial.hpp"
 #include "base/text.hpp"
 #include "commit/ledger/line.hpp"
@@ -15,6 +17,33 @@ struct Page {
   bool full() const { return items.size() >= page_size || bytes >= listing_page_bytes; }
   void add(const Item& item) { bytes += serial::encode(items.emplace_back(item)).size(); }
 };
+
+/// For one who has given a step where an ID belongs.
+std::string step_hint(const Ledger& ledger, const Ledger::Run& run, VersionId id) {
+  const Record* meant =
+      std::in_range<std::int64_t>(id) ? version_at(ledger, run, static_cast<std::int64_t>(id)) : nullptr;
+  if (meant == nullptr) return "";
+  return fmt::format("; for step {0}, which is version {1}, give step:{0} (in a program, at_step)", id,
+                     meant->version);
+}
+
+/// What the run has instead of a fit version of that step on its line.
+std::string instead_of_step(const Ledger& ledger, const Ledger::Run& run, std::int64_t step) {
+  const RunLine line(ledger, run);
+  std::optional<std::int64_t> below;
+  std::optional<std::int64_t> above;
+  for (const auto& [version, txn] : std::views::reverse(run.readable)) {
+    const Record& record = ledger.at(txn);
+    if (record.step == step)
+      return fmt::format("; version {} has it, but is {}, so name it by its ID", version,
+                         record.unfit ? "unfit" : "abandoned");
+    if (!record.step || record.unfit || !line.contains(version)) continue;
+    if (record.step < step) below = std::max(below, record.step);
+    if (record.step > step && (!above || record.step < above)) above = record.step;
+  }
+  if (below && above) return fmt::format("; the nearest steps are {} and {}", *below, *above);
+  return below || above ? fmt::format("; the nearest step is {}", below ? *below : *above) : "";
+}
 
 }  // namespace
 
@@ -51,6 +80,19 @@ TxnId Lookups::newest(const std::string& run, bool fit) const {
 
 Answer Lookups::operator()(const query::Newest& query) const { return found(newest(query.run, query.fit)); }
 
+Answer Lookups::operator()(const query::AtStep& query) const {
+  const Ledger::Run& run = ledger.run(query.run);
+  if (query.or_lower) {
+    const Record* record =
+        newest_fit(ledger, run, [&](const Record& one) { return one.step && one.step <= query.step; });
+    return record == nullptr ? Answer{} : found(record->txn);
+  }
+  check_exists(ledger, query.run);
+  if (const Record* record = version_at(ledger, run, query.step)) return found(record->txn);
+  fail(Errc::not_found, "run {} has no fit version of step {} on its line{}", quote(query.run), query.step,
+       instead_of_step(ledger, run, query.step));
+}
+
 Answer Lookups::operator()(const query::Next& query) const {
   if (const Record* seen = ledger.find(query.seen);
       query.seen != TxnId::none && (seen == nullptr || seen->state == State::lost)) {
@@ -71,12 +113,12 @@ Answer Lookups::operator()(const query::Open& query) const {
   if (const auto entry = run.readable.find(query.version); entry != run.readable.end())
     return found(entry->second);
   const auto attempts = run.attempts.find(query.version);
-  if (attempts == run.attempts.end()) {
-    fail(Errc::not_found, "run {} has no version {}", quote(query.run), query.version);
-  }
+  const std::string hint = step_hint(ledger, run, query.version);
+  if (attempts == run.attempts.end())
+    fail(Errc::not_found, "run {} has no version {}{}", quote(query.run), query.version, hint);
   const Record& latest = ledger.at(attempts->second.back());
   if (latest.state == State::lost) raise(latest.ending);
-  if (latest.state == State::pruned) fail(Errc::not_found, "{} has been pruned", name_of(latest));
+  if (latest.state == State::pruned) fail(Errc::not_found, "{} has been pruned{}", name_of(latest), hint);
   fail(Errc::not_found, "{} is {}, not committed", name_of(latest), name_of(latest.state));
 }
 

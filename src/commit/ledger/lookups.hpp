@@ -27,6 +27,7 @@ struct Lookups {
   TxnId newest(const std::string& run, bool fit) const;
 
   Answer operator()(const query::Newest& query) const;
+  Answer operator()(const query::AtStep& query) const;
   Answer operator()(const query::Next& query) const;
   Answer operator()(const query::Open& query) const;
   Answer operator()(const query::Outcome& query) const;

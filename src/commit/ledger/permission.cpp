@@ -12,8 +12,8 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
     grant.demand(access);
     if (const Record* record = ledger.find(txn)) grant.demand_unnamed(access, record->run);
   };
-  if constexpr (among<Question, Newest, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise, Reading,
-                      Started>) {
+  if constexpr (among<Question, Newest, AtStep, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise,
+                      Reading, Started>) {
     grant.demand(Access::read, question.run);
   } else if constexpr (among<Question, Meet>) {
     grant.demand(question.agenda.claims ? Access::write : Access::read, question.run);

@@ -23,6 +23,13 @@ struct Next {
       TxnId::none;  ///< What the asker knows as version `after`. If that is gone, it fails with Lost.
 };
 
+/// Finds the newest fit version with that step on the run's line, or fails with NotFound.
+struct AtStep {
+  std::string run;
+  std::int64_t step = 0;
+  bool or_lower = false;  ///< It may then find nothing.
+};
+
 enum class Choice : std::uint8_t { none, newest, restart_point };
 
 /// What a meeting is for. Its ranks must agree on this.
@@ -229,13 +236,14 @@ struct GoOn {
 }  // namespace query
 
 /// A new one is for administrators until permission.cpp says otherwise. A new order goes in order_guard.cpp.
-using Query = std::variant<query::Newest, query::Next, query::Meet, query::Open, query::Outcome, query::ByTxn,
-                           query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark,
-                           query::Lose, query::Health, query::PlanPrune, query::Prune, query::GetRule,
-                           query::SetRule, query::Advise, query::Vouch, query::SaveGrant, query::Revoke,
-                           query::Grants, query::Enlist, query::Retire, query::CheckArchived, query::NextId,
-                           query::Started, query::TakeOlderArchive, query::GoOn, query::Reading,
-                           query::MayEvict, query::HasRead, query::ListUsage, query::Quotas, query::SetQuota>;
+using Query =
+    std::variant<query::Newest, query::Next, query::Meet, query::Open, query::Outcome, query::ByTxn,
+                 query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
+                 query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
+                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
+                 query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive, query::GoOn,
+                 query::Reading, query::MayEvict, query::HasRead, query::AtStep, query::ListUsage,
+                 query::Quotas, query::SetQuota>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);

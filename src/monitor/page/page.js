@@ -74,19 +74,22 @@ function drawCards({ room, drain, nodes, coordinator, ...status }) {
   byId("cards").replaceChildren(...cards);
 }
 
+const withStep = (id, step) => (step === null ? orDash(id) : `${id} (step ${step})`);
+
 function drawTables(status) {
   const none = (text) => (status.coordinator === null ? "Unknown while there is no coordinator." : text);
   byId("open").replaceChildren(table(
     ["Run", "Version", "Open for", "Ranks finished", "Waiting for"],
-    status.open.map((open) => [userText(open.run), String(open.version), duration(open.age_s),
+    status.open.map((open) => [userText(open.run), withStep(open.version, open.step), duration(open.age_s),
       `${open.finished} of ${open.ranks}`, userText(open.why)]),
     none("No version is being written.")));
 
   const unlisted = status.run_count - status.runs.length;
   byId("runs").replaceChildren(table(
     ["Run", "Versions", "Newest committed", "Newest persisted", "Last stall", "Of it, for room", "Job"],
-    status.runs.map((run) => [userText(run.run), String(run.versions), orDash(run.newest_committed),
-      orDash(run.newest_persisted), duration(run.times.stall_s),
+    status.runs.map((run) => [userText(run.run), String(run.versions),
+      withStep(run.newest_committed, run.committed_step), withStep(run.newest_persisted, run.persisted_step),
+      duration(run.times.stall_s),
       duration(run.times.stall_s === null ? null : run.times.room_wait_s), userText(run.job)]),
     none("No run has been written.")), unlisted > 0 ? make("p.quiet", `and ${plural(unlisted, "older run")}`) : "");
 
@@ -131,6 +134,7 @@ function detailsOf(version) {
   const times = version.times;
   const facts = [
     ["Run", version.run],
+    ["Step", orDash(version.step)],
     ["Job", `${version.job}, attempt ${version.attempt}, ${plural(version.ranks, "rank")}`],
     ["Opened", new Date(times.opened * 1000).toLocaleString()],
     ["Size", version.stored_bytes > 0 && `${size(version.bytes)}, stored as ${size(version.stored_bytes)}`],
