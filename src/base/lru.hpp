@@ -3,6 +3,7 @@
 #include <list>
 #include <map>
 #include <optional>
+#include <vector>
 
 namespace cairn {
 
@@ -25,6 +26,14 @@ class Lru {
     places_[key] = items_.begin();
     used_ += cost;
     while (used_ > capacity_) remove(std::prev(items_.end()));
+  }
+
+  /// In order, from `first` to before `end`.
+  std::vector<Key> keys_between(const Key& first, const Key& end) const {
+    std::vector<Key> keys;
+    for (auto place = places_.lower_bound(first); place != places_.end() && place->first < end; ++place)
+      keys.push_back(place->first);
+    return keys;
   }
 
   template <class Predicate>

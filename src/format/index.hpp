@@ -54,8 +54,8 @@ std::size_t memory_of(const Page& page);
 /// Fetches and parses a page, probably through a cache.
 using PageSource = std::function<std::shared_ptr<const Page>(const FrameRef&)>;
 
-/// Is told of a page that will probably be asked for soon, perhaps more than once.
-using PageHint = std::function<void(const FrameRef&)>;
+/// Is told of pages that will probably be asked for soon, in that order, and perhaps more than once.
+using PageHint = std::function<void(std::span<const FrameRef>)>;
 
 /// One of `count` consecutive ranges of keys that hold about equally many entries.
 struct Stretch {
@@ -69,17 +69,24 @@ class IndexReader {
   IndexReader(FrameRef root, PageSource source, PageHint hint = {})
       : root_(root), source_(std::move(source)), hint_(std::move(hint)) {}
 
-  /// The leaf of one reader's last lookup.
-  using Finger = std::shared_ptr<const Page>;
+  struct Finger {
+    std::shared_ptr<const Page> leaf;  ///< Of one reader's last lookup.
+    std::size_t walked = 0;            ///< How often in a row it has moved to a neighbour.
+    bool guesses = true;               ///< Whether such a move hints at further leaves.
+  };
+  using KeyAt = std::function<std::string(std::size_t)>;
 
   std::optional<std::string> find(std::string_view key) const;
   /// The same, with no descent for a key within the finger's leaf. The value lasts until the finger moves.
   std::optional<std::string_view> find(std::string_view key, Finger& finger) const;
   /// Hints at the pages below the root, unless there are more than `most_pages`.
   void expect_lookups(std::size_t most_pages) const;
+  /// Hints at the leaves of sorted keys, from number `next` on. Returns the number of the key before whose
+  /// lookup to call it again.
+  std::size_t expect_keys(const KeyAt& key_at, std::size_t next, std::size_t count) const;
   /// The entries with `from` <= key < `to`, reading only pages that can hold some. An empty `to` has no
-  /// end. The reader must outlive the cursor.
-  std::unique_ptr<Cursor> scan(std::string from, std::string to) const;
+  /// end. The reader must outlive the cursor. One that `resumes` a long scan looks far ahead from its start.
+  std::unique_ptr<Cursor> scan(std::string from, std::string to, bool resumes = false) const;
   /// Where a stretch of the keys from `from` to before `to` starts and ends. Each starts where the one before
   /// ends. It reads the pages above those keys' leaves, and two leaves.
   std::pair<std::string, std::string> bounds(const std::string& from, const std::string& to,

@@ -1,6 +1,7 @@
 // Every step down checks the page against its link: the height, the first key, and that it ends before
 // the next link's key. So no damaged tree can loop, show a page twice, or give keys out of order.
 #include <algorithm>
+#include <ranges>
 
 #include "format/index.hpp"
 #include "format/page.hpp"
@@ -35,25 +36,52 @@ Visit open_child(const PageSource& source, const Visit& parent, std::string_view
   return visit;
 }
 
-/// Hints at the links after the one that `parent` is at, up to the key `to` unless that is empty.
-void look_ahead(const PageHint& hint, const Visit& parent, std::string_view to) {
-  constexpr int pages_ahead = 8;
-  Page::Position at = parent.at;
-  for (int i = 0; hint && i < pages_ahead && at.next() && (to.empty() || at.key() < to); ++i)
-    hint(decode_child(at.value()).page);
+constexpr std::size_t few_pages_ahead = 8;
+constexpr std::size_t many_pages_ahead = 512;
+/// A walk is taken to be a long one after so many pages. It then renews its hints once in as many.
+constexpr std::size_t long_walk_pages = 4;
+
+/// How many pages to hint at now, after `walked` of them.
+std::size_t pages_ahead(std::size_t walked) {
+  if (walked < long_walk_pages) return few_pages_ahead;
+  return walked % long_walk_pages == 0 ? std::min(many_pages_ahead, 32 * walked) : 0;
 }
 
-/// Whether `parent` is at the link after that of `leaf`.
-bool follows(const Visit& parent, const Page& leaf) {
-  Page::Position at = parent.page->floor(leaf.first_key());
-  return at.key() == leaf.first_key() && at.next() && at.key() == parent.at.key();
+/// Hints at the links after the one that `parent` is at, up to the key `to` unless that is empty.
+void look_ahead(const PageHint& hint, const Visit& parent, std::string_view to, std::size_t count) {
+  if (!hint) return;
+  std::vector<FrameRef> pages;
+  for (Page::Position at = parent.at; pages.size() < count && at.next() && (to.empty() || at.key() < to);)
+    pages.push_back(decode_child(at.value()).page);
+  if (!pages.empty()) hint(pages);
+}
+
+/// The same for those before it.
+void look_behind(const PageHint& hint, const Visit& parent, std::size_t count) {
+  if (!hint || count == 0) return;
+  std::vector<FrameRef> pages;
+  for (Page::Position at = parent.page->floor({}); at.key() < parent.at.key(); at.next())
+    pages.push_back(decode_child(at.value()).page);
+  std::ranges::reverse(pages);
+  if (!pages.empty()) hint(std::span(pages).first(std::min(count, pages.size())));
+}
+
+/// Whether the page has a link with the key `lower`, and right after it one with `upper`.
+bool are_neighbours(const Page& page, std::string_view lower, std::string_view upper) {
+  Page::Position at = page.floor(lower);
+  return at.key() == lower && at.next() && at.key() == upper;
 }
 
 class ScanCursor final : public Cursor {
  public:
   ScanCursor(const PageSource& source, const PageHint& hint, const FrameRef& root, std::string from,
-             std::string to)
-      : source_(source), hint_(hint), root_(root), from_(std::move(from)), to_(std::move(to)) {}
+             std::string to, bool resumes)
+      : source_(source),
+        hint_(hint),
+        root_(root),
+        from_(std::move(from)),
+        to_(std::move(to)),
+        leaves_(resumes ? many_pages_ahead : 0) {}
 
   /// If the source throws, the next call tries the same page again.
   bool next() override {
@@ -66,7 +94,8 @@ class ScanCursor final : public Cursor {
     at_entry_ = false;
     while (!path_.empty() && !beyond(key())) {
       if (path_.back().page->height() > 0) {
-        look_ahead(hint_, path_.back(), to_);
+        const bool to_leaf = decode_child(value()).height == 0;
+        look_ahead(hint_, path_.back(), to_, to_leaf ? pages_ahead(leaves_++) : few_pages_ahead);
         path_.push_back(open_child(source_, path_.back(), from_));
       } else if (key() < from_) {
         step();
@@ -93,6 +122,7 @@ class ScanCursor final : public Cursor {
   FrameRef root_;
   std::string from_;
   std::string to_;
+  std::size_t leaves_;
   bool started_ = false;
   bool at_entry_ = false;
   std::vector<Visit> path_;
@@ -164,15 +194,22 @@ std::optional<std::string> IndexReader::find(std::string_view key) const {
 }
 
 std::optional<std::string_view> IndexReader::find(std::string_view key, Finger& finger) const {
-  const bool near = finger && finger->first_key() <= key && key <= finger->last_key();
-  Visit visit = near ? Visit{finger, {}, finger->floor(key)} : open_root(source_, root_, key);
+  const auto& leaf = finger.leaf;
+  const bool near = leaf && leaf->first_key() <= key && key <= leaf->last_key();
+  Visit visit = near ? Visit{leaf, {}, leaf->floor(key)} : open_root(source_, root_, key);
+  const std::size_t walked = near ? 0 : std::exchange(finger.walked, 0);
   while (visit.page->height() > 0) {
     if (key < visit.at.key()) return std::nullopt;
     // Lookups that step from one leaf to the next are probably walking through many.
-    if (finger && follows(visit, *finger)) look_ahead(hint_, visit, {});
+    const bool guesses = leaf && finger.guesses;
+    if (guesses && are_neighbours(*visit.page, leaf->first_key(), visit.at.key())) {
+      look_ahead(hint_, visit, {}, pages_ahead(finger.walked = walked + 1));
+    } else if (guesses && are_neighbours(*visit.page, visit.at.key(), leaf->first_key())) {
+      look_behind(hint_, visit, pages_ahead(finger.walked = walked + 1));
+    }
     visit = open_child(source_, visit, key);
   }
-  finger = std::move(visit.page);
+  finger.leaf = std::move(visit.page);
   if (visit.at.key() != key) return std::nullopt;
   return visit.at.value();
 }
@@ -186,11 +223,31 @@ void IndexReader::expect_lookups(std::size_t most_pages) const {
     if (pages.size() == most_pages) return;
     pages.push_back(decode_child(at.value()).page);
   } while (at.next());
-  std::ranges::for_each(pages, hint_);
+  hint_(pages);
 }
 
-std::unique_ptr<Cursor> IndexReader::scan(std::string from, std::string to) const {
-  return std::make_unique<ScanCursor>(source_, hint_, root_, std::move(from), std::move(to));
+std::size_t IndexReader::expect_keys(const KeyAt& key_at, std::size_t next, std::size_t count) const {
+  constexpr std::size_t renewed_after_pages = 32;
+  std::vector<FrameRef> pages;
+  std::size_t again = count;
+  while (hint_ && next < count && pages.size() < many_pages_ahead) {
+    if (pages.size() == renewed_after_pages) again = next;
+    const std::string key = key_at(next);
+    Visit parent = open_root(source_, root_, key);
+    if (parent.page->height() == 0) break;
+    while (decode_child(parent.at.value()).height > 0) parent = open_child(source_, parent, key);
+    pages.push_back(decode_child(parent.at.value()).page);
+    const auto end = parent.at.next() ? std::string(parent.at.key()) : parent.end;
+    if (!end) break;
+    const auto rest = std::views::iota(next + 1, count);
+    next += 1 + (std::ranges::lower_bound(rest, *end, {}, key_at) - rest.begin());
+  }
+  if (pages.size() > 1) hint_(pages);
+  return again;
+}
+
+std::unique_ptr<Cursor> IndexReader::scan(std::string from, std::string to, bool resumes) const {
+  return std::make_unique<ScanCursor>(source_, hint_, root_, std::move(from), std::move(to), resumes);
 }
 
 std::vector<std::string> IndexReader::sample_keys(std::size_t count) const {

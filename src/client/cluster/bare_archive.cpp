@@ -81,13 +81,24 @@ Status BareArchive::check_log(Millis timeout) {
   return remains_.gap ? Status{Errc::corrupt, remains_.gap->describe()} : Status{};
 }
 
-std::future<Result<Buffer>> BareArchive::start(const format::FrameRef& range, Millis timeout) {
+std::future<Result<Buffer>> BareArchive::in_background(std::function<Buffer()> read) {
   const auto promise = std::make_shared<std::promise<Result<Buffer>>>();
   auto future = promise->get_future();
-  fetches_.run([this, promise, range, timeout] {
-    promise->set_value(attempt([&] { return download(*archive_, range, patience(timeout)); }));
-  });
+  fetches_.run([promise, read = std::move(read)] { promise->set_value(attempt(read)); });
   return future;
+}
+
+std::future<Result<Buffer>> BareArchive::start(const format::FrameRef& range, Millis timeout) {
+  return in_background([=, this] { return download(*archive_, range, patience(timeout)); });
+}
+
+std::future<Result<Buffer>> BareArchive::start_unchecked(const format::FrameRef& range, Millis timeout) {
+  return in_background([=, this] {
+    const format::SegmentId& id = range.segment.id;
+    return archive_
+        ->get_range(object_name(id.pack), id.offset + range.offset, range.length, patience(timeout))
+        .value_or(Buffer());
+  });
 }
 
 }  // namespace cairn::client

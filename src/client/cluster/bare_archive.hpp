@@ -26,9 +26,12 @@ class BareArchive {
   Status check_log(Millis timeout);
   /// Starts to read whole frames. The result is NotFound or Corrupt if the archive lacks them.
   std::future<Result<Buffer>> start(const format::FrameRef& range, Millis timeout);
+  /// The same for any bytes, whose frames the caller must check.
+  std::future<Result<Buffer>> start_unchecked(const format::FrameRef& range, Millis timeout);
 
  private:
   archive::Patience patience(Millis timeout) const;
+  std::future<Result<Buffer>> in_background(std::function<Buffer()> read);
   void catch_up(bool prove_end, const archive::Patience& patience);
   void look_beyond_log(const archive::Patience& patience);
 

@@ -47,6 +47,27 @@ struct ReadArchived {
   Millis patience{0};
   bool may_redirect = false;
   Priority priority = Priority::checkpoint;
+  /// A guess at what will be wanted, which may start and end inside frames. The node replies with no bytes
+  /// unless it has the whole segment, or room for it.
+  bool early = false;
+};
+
+/// Has a node decode frames and send only parts of them, end to end and followed by their parts_checksum. It
+/// must hold the range's main_shard, or be the owner of an evicted segment. With no bytes, it declines.
+struct ReadParts {
+  static constexpr std::uint16_t type = 38;
+  using Reply = Buffer;
+  static constexpr std::size_t most_parts = 4096;
+  static constexpr std::size_t largest_frame_bytes = 128 * KiB;
+  static constexpr std::size_t longest_range_bytes = 1 * MiB;  ///< The parts are no longer than their range.
+  struct Part {
+    std::uint32_t step = 0;  ///< To its frame, from that of the part before or from the range's start.
+    std::uint32_t skip = 0;
+    std::uint32_t size = 0;
+  };
+  ReadArchived frames;
+  bool evicted = false;
+  std::vector<Part> parts;
 };
 
 /// Reads whole frames through a node's memory, for bytes that many ranks want.

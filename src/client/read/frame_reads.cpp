@@ -19,24 +19,29 @@ constexpr std::size_t most_ahead = 128;
 // With narrow stripes, one span has more segments than that.
 constexpr std::size_t most_ahead_in_span = 4 * most_ahead;
 constexpr std::size_t least_ahead_bytes = 64 * MiB;
+// Only smaller blocks are cut out by the nodes. A request costs about as much as sending this.
+constexpr std::size_t request_cost_bytes = 16 * KiB;
+// A node reads such gaps from its disk in vain.
+constexpr std::size_t widest_cut_gap_bytes = 128 * KiB;
 
 }  // namespace
 
 void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
                      std::byte* into) {
   const auto [known, added] = numbers_.try_emplace(extent.segment, segments_.size());
-  if (added) segments_.push_back(extent.segment);
+  if (added) segments_.push_back({extent.segment});
 
   const std::uint32_t frame_bytes = extent.frame_bytes > 0 ? extent.frame_bytes : limits::wide_frame_bytes;
   std::uint32_t skip = extent.skip + offset;
   std::uint32_t place = extent.offset;
+  const bool small_block = extent.length < request_cost_bytes && into != nullptr;
   for (auto stored = extent.frames.begin(); size > 0; place += *stored++) {
     if (skip >= frame_bytes) {
       skip -= frame_bytes;
       continue;
     }
     const std::uint32_t part = std::min(size, frame_bytes - skip);
-    wants_.push_back({known->second, place, *stored, std::exchange(skip, 0), part, 0, into});
+    wants_.push_back({known->second, place, *stored, std::exchange(skip, 0), part, 0, small_block, into});
     if (into != nullptr) into += part;
     size -= part;
   }
@@ -55,7 +60,7 @@ void FrameReads::fill() {
     if (raw) hand_over(want, *raw);
     return raw != nullptr;
   });
-  std::ranges::sort(wants_, {}, &Want::place);
+  if (!std::ranges::is_sorted(wants_, {}, &Want::place)) std::ranges::sort(wants_, {}, &Want::place);
   run();
 }
 
@@ -86,7 +91,7 @@ void FrameReads::plan_gathering() {
 }
 
 format::FrameRef FrameReads::frame_of(const Want& want) const {
-  return {segments_[want.segment], want.offset, want.length};
+  return {segments_[want.segment].ref, want.offset, want.length};
 }
 
 bool FrameReads::is_small() const {
@@ -108,87 +113,203 @@ bool FrameReads::is_small() const {
 
 FrameReads::Range FrameReads::coalesce(std::span<const Want> wants) const {
   const Want& first = wants.front();
-  std::uint32_t end = first.offset;
+  EarlyBytes::Pieces early = setup_.early.covering(frame_of(first));
+  const auto extends = [&](const Want& want) {
+    if (!early.empty()) return early.size() == 1 && want.offset + want.length <= EarlyBytes::end_of(early);
+    return want.offset - first.offset < setup_.reader.longest_read_bytes() &&
+           setup_.early.covering(frame_of(want)).empty();
+  };
+  std::uint32_t end = first.offset + first.length;
   const auto apart = std::ranges::find_if_not(wants, [&](const Want& want) {
     const bool joins = want.segment == first.segment && want.offset >= first.offset &&
-                       (want.offset < end ||
-                        (want.offset == end && end - first.offset < setup_.reader.longest_read_bytes()));
+                       (want.offset + want.length <= end || (want.offset == end && extends(want)));
     if (joins) end = std::max(end, want.offset + want.length);
     return joins;
   });
-  return {{segments_[first.segment], first.offset, end - first.offset}, {wants.begin(), apart}};
+  return {{segments_[first.segment].ref, first.offset, end - first.offset},
+          {wants.begin(), apart},
+          std::move(early)};
 }
 
-bool FrameReads::stages(const format::FrameRef& frames) const {
+std::optional<FrameReads::Range> FrameReads::worth_cutting(std::span<const Want> wants) const {
+  using protocol::ReadParts;
+  if (setup_.session.archive) return std::nullopt;
+  const Want& first = wants.front();
+  const Want* last = nullptr;
+  std::size_t wanted = 0;
+  std::size_t plain_cost = 0;
+  const auto joins = [&](const Want& want) {
+    if (!want.of_small_block || want.length > ReadParts::largest_frame_bytes) return false;
+    if (last == nullptr || want.place() == last->place()) return true;
+    return want.segment == first.segment &&
+           want.offset - last->offset - last->length <= widest_cut_gap_bytes &&
+           want.offset + want.length - first.offset <= ReadParts::longest_range_bytes &&
+           std::cmp_less(&want - &first, ReadParts::most_parts / 2) &&
+           main_shard(frame_of(want)) == main_shard(frame_of(first));
+  };
+  for (const Want& want : wants) {
+    if (!joins(want)) break;
+    if (last == nullptr || want.offset != last->offset) plain_cost += want.length;
+    if (last != nullptr && want.offset > last->offset + last->length) plain_cost += request_cost_bytes;
+    wanted += want.size + sizeof(ReadParts::Part);
+    last = &want;
+  }
+  if (last == nullptr) return std::nullopt;
+  const Range range{{segments_[first.segment].ref, first.offset, last->offset + last->length - first.offset},
+                    {&first, last + 1},
+                    {},
+                    true};
+  if (3 * wanted > plain_cost || wanted > range.frames.length || range.wants.size() > ReadParts::most_parts)
+    return std::nullopt;
+  if (wants_.size() <= few_wants && setup_.wanted_again(frame_of(first))) return std::nullopt;
+  return range;
+}
+
+bool FrameReads::stages(const Range& range) const {
+  const std::size_t wanted = segments_[range.wants.front().segment].wanted_bytes;
   if (setup_.staging == Staging::if_most)
-    return frames.length > small_read_bytes && frames.length >= frames.segment.length / 4 * 3;
-  return setup_.staging == Staging::always || frames.length > small_read_bytes;
+    return wanted > small_read_bytes && wanted >= std::size_t{range.frames.segment.length} / 4 * 3;
+  // Other ranks want what lies between the parts, and their ranges would overlap with this one.
+  const bool interleaved = range.cut && range.wants.front().offset != range.wants.back().offset;
+  return setup_.staging == Staging::always || wanted > small_read_bytes || interleaved;
+}
+
+std::optional<Trails::Read> FrameReads::survey() {
+  Trails::Read read{frame_of(wants_.front()), frame_of(wants_.back())};
+  bool unbroken = read.first.segment.id.pack.txn == read.last.segment.id.pack.txn;
+  const Want* last = nullptr;
+  for (const Want& want : wants_) {
+    if (last != nullptr && last->place() == want.place()) continue;
+    if (last != nullptr) {
+      const std::uint32_t end = last->offset + last->length;
+      unbroken &= last->segment == want.segment
+                      ? want.offset == end
+                      : want.offset == 0 && end == segments_[last->segment].ref.length;
+    }
+    segments_[want.segment].wanted_bytes += want.length;
+    read.bytes += want.length;
+    last = &want;
+  }
+  return unbroken ? std::optional(read) : std::nullopt;
+}
+
+void FrameReads::start_cut(Fetch& fetch) const {
+  const format::FrameRef& frames = fetch.range.frames;
+  protocol::ReadParts request{{frames, fetch.mode.stage, setup_.patience, true, fetch.mode.priority},
+                              setup_.reader.evicted(frames.segment.id.pack.txn)};
+  if (fetch.parts && fetch.parts->from_archive() == request.evicted) return;
+  request.parts.reserve(fetch.range.wants.size());
+  for (std::uint32_t at = frames.offset; const Want& want : fetch.range.wants)
+    request.parts.push_back({want.offset - std::exchange(at, want.offset), want.skip, want.size});
+  fetch.parts.emplace(setup_.session.links, request);
+}
+
+bool FrameReads::finish_quickly(Fetch& fetch, bool remember) {
+  const Range& range = fetch.range;
+  const Buffer bytes = fetch.parts ? fetch.parts->finish() : setup_.early.take(range.early, range.frames);
+  fetch.parts.reset();
+  if (bytes.empty()) return false;
+  if (!range.cut) return deliver(range, bytes, remember), true;
+  for (const std::byte* next = bytes.data(); const Want& want : range.wants)
+    std::copy_n(std::exchange(next, next + want.size), want.size, want.into);
+  return true;
 }
 
 // The reader's memory cannot cover the delay of a distant archive, so the nodes stage the ranges that follow
 // those in its window: 64 MiB, and twice as many as it has lately consumed.
 void FrameReads::run() {
+  if (wants_.empty()) return;
   const bool small = is_small();
+  std::optional<Trails::Read> unnoted = survey();
+  bool all_early = true;
   std::optional<HostTurn> turn;
   if (!small && sink_ == nullptr && setup_.take_turn) turn = setup_.take_turn();
   std::span<const Want> rest = wants_;
-  std::deque<Range> ahead;
-  std::deque<std::pair<Range, SegmentReader::Pending>> pending;
+  std::list<Range> ahead;
+  std::list<Fetch> pending;
   std::size_t ahead_bytes = 0;
+  std::size_t ahead_segments = 0;
+  format::SegmentRef hinted;
   std::size_t outstanding = 0;
   RecentBytes consumed(1s);
   commit::MapStamp map = setup_.reader.map_stamp();
-  const auto take = [&] {
-    const Range next = coalesce(rest);
+  const auto take = [&]() -> const Range& {
+    auto cut = setup_.early.covering(frame_of(rest.front())).empty() ? worth_cutting(rest) : std::nullopt;
+    Range next = cut ? std::move(*cut) : coalesce(rest);
     rest = rest.subspan(next.wants.size());
-    ahead_bytes += next.frames.segment.length;
-    return ahead.emplace_back(next);
+    if (ahead.empty() || ahead.back().frames.segment != next.frames.segment) {
+      ahead_bytes += next.frames.segment.length;
+      ++ahead_segments;
+    }
+    return ahead.emplace_back(std::move(next));
   };
   const auto staged = [&](const Range& range) {
-    return small ? setup_.staging == Staging::always : stages(range.frames);
+    return small ? setup_.staging == Staging::always : stages(range);
   };
   const auto lead_is_short = [&] {
-    return ahead.size() < most_ahead && ahead_bytes < least_ahead_bytes + 2 * consumed.sum(Clock::now());
+    return ahead_segments < most_ahead && ahead_bytes < least_ahead_bytes + 2 * consumed.sum(Clock::now());
   };
   // A node can fetch a span in one request only if it hears at once that all of it is wanted.
   const auto span_goes_on = [&] {
-    if (ahead.empty() || ahead.size() >= most_ahead_in_span ||
+    if (ahead.empty() || ahead_segments >= most_ahead_in_span ||
         !format::is_long(ahead.back().frames.segment.id.pack))
       return false;
     return format::span_hash(ahead.back().frames.segment.id) ==
-           format::span_hash(coalesce(rest).frames.segment.id);
+           format::span_hash(frame_of(rest.front()).segment.id);
   };
   const auto hint = [&](const Range& range) {
-    if (staged(range)) setup_.reader.read_ahead(range.frames.segment);
+    if (staged(range) && std::exchange(hinted, range.frames.segment) != range.frames.segment)
+      setup_.reader.read_ahead(range.frames.segment);
+  };
+  const auto redirect = [&] {
+    for (Fetch& fetch : pending) {
+      if (fetch.plain) setup_.reader.redirect(*fetch.plain);
+      if (fetch.parts) start_cut(fetch);
+    }
   };
   while (!rest.empty() || !ahead.empty() || !pending.empty()) {
     while ((!rest.empty() || !ahead.empty()) && outstanding < setup_.window_bytes &&
            pending.size() < most_outstanding) {
       if (ahead.empty()) take();
-      const Range& next = ahead.front();
-      const ReadMode mode{small ? Priority::small_read : Priority::checkpoint, staged(next)};
-      pending.emplace_back(next, setup_.reader.start(next.frames, mode));
-      outstanding += next.frames.length;
-      ahead_bytes -= next.frames.segment.length;
+      const ReadMode mode{small ? Priority::small_read : Priority::checkpoint, staged(ahead.front())};
+      Fetch& fetch = pending.emplace_back(std::move(ahead.front()), mode);
       ahead.pop_front();
+      const Range& next = fetch.range;
+      if (next.cut) {
+        start_cut(fetch);
+      } else if (next.early.empty()) {
+        fetch.plain.emplace(setup_.reader.start(next.frames, mode));
+      }
+      all_early &= !next.early.empty();
+      outstanding += next.frames.length;
+      if (ahead.empty() || ahead.front().frames.segment != next.frames.segment) {
+        ahead_bytes -= next.frames.segment.length;
+        --ahead_segments;
+      }
     }
-    if (setup_.reader.finds_evicted(pending.front().second)) {
+    Fetch& first = pending.front();
+    if (first.plain && setup_.reader.finds_evicted(*first.plain)) {
       turn.reset();  // A distant archive needs all requests at once.
-      for (auto& [range, read] : pending) setup_.reader.redirect(read);
+      redirect();
+      hinted = {};
       std::ranges::for_each(ahead, hint);
     }
-    if (const commit::MapStamp latest = setup_.reader.map_stamp(); std::exchange(map, latest) != latest) {
-      for (auto& [range, read] : pending) setup_.reader.redirect(read);
-    }
+    if (const commit::MapStamp latest = setup_.reader.map_stamp(); std::exchange(map, latest) != latest)
+      redirect();
     while (!rest.empty() && (lead_is_short() || span_goes_on())) hint(take());
-    auto& [range, read] = pending.front();
-    const Buffer stored = setup_.reader.finish(std::move(read));
-    deliver(range, stored, small);
-    consumed.add(range.frames.length, Clock::now());
+    if (rest.empty() && unnoted) setup_.ahead.note(*std::exchange(unnoted, std::nullopt));
+    const Range& range = first.range;
+    if (first.plain) {
+      deliver(range, setup_.reader.finish(std::move(*first.plain)), small);
+    } else if (!finish_quickly(first, small)) {
+      first.plain.emplace(setup_.reader.start(range.frames, first.mode));
+      continue;
+    }
     outstanding -= range.frames.length;
+    if (!rest.empty()) consumed.add(range.frames.length, Clock::now());
     pending.pop_front();
   }
-  if (small && !wants_.empty() && setup_.after_small) setup_.after_small();
+  if (small && !all_early && setup_.after_small) setup_.after_small();
   // The next rank then gets pages that the host has in use, which cost far less in a virtual machine.
   if (turn && turn->had_to_wait()) Buffer::release_spare_memory();
 }

@@ -1,11 +1,14 @@
 // Turns reads of blocks into few, large reads of segments, and keeps several under way.
 #pragma once
 
+#include <list>
+
 #include "base/parallel_for.hpp"
 #include "client/cells/cell_map.hpp"
 #include "client/context/host_turn.hpp"
+#include "client/read/read_ahead.hpp"
 #include "client/segments/page_cache.hpp"
-#include "client/segments/segment_reader.hpp"
+#include "client/segments/parts_fetch.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::client {
@@ -17,16 +20,22 @@ class FrameReads {
   enum class Staging : std::uint8_t { always, if_large, if_most };
   struct Setup {
     SegmentReader& reader;
+    Session& session;
+    Millis patience{0};
+    EarlyBytes& early;
+    ReadAhead& ahead;
     FrameCache& recent;
     ParallelFor& crew;
     Staging staging = Staging::if_large;
     std::size_t window_bytes = 0;         ///< About this much is outstanding at most.
     std::function<HostTurn()> take_turn;  ///< If set, a large fill waits for it.
     std::function<void()> after_small;    ///< If set, it follows each small read that had to fetch.
+    /// Whether a frame of which a small read wants little had better be fetched whole, and remembered.
+    std::function<bool(const format::FrameRef&)> wanted_again;
   };
   using Sink = std::function<void(const void*, std::size_t)>;
 
-  explicit FrameReads(const Setup& setup) : setup_(setup) {}
+  explicit FrameReads(Setup setup) : setup_(std::move(setup)) {}
 
   /// Adds `size` bytes from `offset` of an extent. `into` is null if they will be poured.
   void add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size, std::byte* into);
@@ -48,7 +57,8 @@ class FrameReads {
 
     std::uint32_t segment, offset, length;
     std::uint32_t skip, size;
-    std::uint32_t scatter;  ///< Its number, from 1. If 0, the bytes go to `into`.
+    std::uint32_t scatter : 31;  ///< Its number, from 1. If 0, the bytes go to `into`.
+    bool of_small_block : 1;
     std::byte* into;
   };
   struct Scatter {
@@ -59,6 +69,19 @@ class FrameReads {
   struct Range {
     format::FrameRef frames;
     std::span<const Want> wants;
+    EarlyBytes::Pieces early;  ///< If the frames were read ahead.
+    bool cut = false;          ///< A node is to send only the wants, which need not touch all the frames.
+  };
+  /// A range that is under way. If it is early or cut, it has a plain read only once that has failed.
+  struct Fetch {
+    Range range;
+    ReadMode mode;
+    std::optional<PartsFetch> parts;
+    std::optional<SegmentReader::Pending> plain;
+  };
+  struct Segment {
+    format::SegmentRef ref;
+    std::size_t wanted_bytes = 0;  ///< Of whole frames.
   };
 
   /// A block in slabs comes back to each frame for each variable. Such stretches of a stream are read in the
@@ -66,9 +89,16 @@ class FrameReads {
   void plan_gathering();
   format::FrameRef frame_of(const Want& want) const;
   bool is_small() const;
-  /// The longest range that starts with the first of these wants.
+  /// The longest range without gaps that starts with the first of these wants.
   Range coalesce(std::span<const Want> wants) const;
-  bool stages(const format::FrameRef& frames) const;
+  /// One with gaps, if a node had better cut the wants out of it.
+  std::optional<Range> worth_cutting(std::span<const Want> wants) const;
+  bool stages(const Range& range) const;
+  /// Counts each segment's wanted bytes. Returns the frames as one read, if they have no gaps.
+  std::optional<Trails::Read> survey();
+  void start_cut(Fetch& fetch) const;
+  /// Hands over the wants of a range that is early or cut. False if that has failed.
+  bool finish_quickly(Fetch& fetch, bool remember);
   void run();
   void deliver(const Range& range, const Buffer& stored, bool remember);
   /// Null if the frame went straight to the one place that wants it.
@@ -80,13 +110,13 @@ class FrameReads {
   const Setup setup_;
   const Sink* sink_ = nullptr;
   std::map<format::SegmentRef, std::uint32_t> numbers_;
-  std::vector<format::SegmentRef> segments_;
+  std::vector<Segment> segments_;
   std::vector<Want> wants_;
-  std::deque<CellMap> maps_;
+  std::list<CellMap> maps_;
   std::vector<Scatter> scatters_;
   Buffer gathered_;
   std::size_t gathered_bytes_ = 0;
-  std::deque<std::size_t> stretch_bytes_;  ///< Of each stretch that is yet to be gathered.
+  std::list<std::size_t> stretch_bytes_;  ///< Of each stretch that is yet to be gathered.
 };
 
 }  // namespace cairn::client

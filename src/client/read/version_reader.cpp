@@ -13,6 +13,8 @@ namespace {
 
 // Bounds the memory of a stream's plan, and the wait for its first byte.
 constexpr std::uint64_t most_planned_bytes = 2 * GiB;
+// The index's pages for so many are all asked for at once.
+constexpr std::size_t many_keys = 8;
 
 CellMap whole_as_bytes(Point shape, Target cells) {
   shape.push_back(static_cast<std::int64_t>(size_of(std::exchange(cells.type, Type::bytes))));
@@ -30,11 +32,15 @@ VersionReader::VersionReader(std::shared_ptr<Context> context, const commit::Rec
       txn_(record.txn),
       restart_(restart),
       segments_(context_->session, context_->patience()),
-      index_(open_index(segments_, record.root, &context_->pages)) {}
+      index_(open_index(segments_, record.root, &context_->pages)),
+      ahead_({segments_, index_, context_->early, txn_, context_->options.timeout, restart,
+              bool(context_->session.archive)}) {}
 
 std::optional<BlockInfo> VersionReader::stat(std::string_view key) const {
   commit::check_key(key);
-  const auto value = index().find(format::block_key(key));
+  check_process();
+  ThreadFingers::Lent finger(fingers_);
+  const auto value = index_.find(format::block_key(key), finger);
   if (!value) return std::nullopt;
   format::BlockEntry entry = format::parse_block(*value);
   return BlockInfo{std::string(key), entry.size, std::move(entry.layout)};
@@ -44,7 +50,7 @@ void VersionReader::list(std::string_view prefix, std::string_view after,
                          const std::function<bool(BlockInfo)>& visit) const {
   const std::string first = format::block_key(prefix);
   const std::string from = std::max(first, format::block_key(after) + '\0');
-  for (const auto blocks = index().scan(from, format::prefix_end(first)); blocks->next();) {
+  for (const auto blocks = index().scan(from, format::prefix_end(first), !after.empty()); blocks->next();) {
     format::BlockEntry entry = format::parse_block(blocks->value());
     if (!visit({std::string(*format::block_named_by(blocks->key())), entry.size, std::move(entry.layout)}))
       return;
@@ -139,6 +145,13 @@ void VersionReader::note_small_read() {
   context_->session.links.dial_ahead();
 }
 
+// All frames of a small version fit into the cache. Of a large one, those are kept that are asked for twice.
+bool VersionReader::wanted_again(const format::FrameRef& frame) {
+  const std::uint32_t hash = format::frame_seed(frame.segment.id, frame.offset);
+  return info_.bytes <= context_->related_bytes ||
+         cut_frames_[hash % cut_frames_.size()].exchange(hash) == hash;
+}
+
 FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
   check_process();
   const auto take_turn = [this] {
@@ -146,10 +159,12 @@ FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
     if (!turn.granted()) turns_stuck_ = true;
     return turn;
   };
-  return FrameReads(
-      {segments_, context_->frames, context_->crew, restart_ ? FrameReads::Staging::always : staging,
-       std::min(context_->options.memory_bytes / 3, 32 * MiB),
-       restart_ && !turns_stuck_ ? std::function(take_turn) : nullptr, [this] { note_small_read(); }});
+  return FrameReads({segments_, context_->session, context_->options.timeout, context_->early, ahead_,
+                     context_->frames, context_->crew, restart_ ? FrameReads::Staging::always : staging,
+                     std::min(context_->options.memory_bytes / 3, 32 * MiB),
+                     restart_ && !turns_stuck_ ? std::function(take_turn) : nullptr,
+                     [this] { note_small_read(); },
+                     [this](const format::FrameRef& frame) { return wanted_again(frame); }});
 }
 
 template <class Request>
@@ -161,10 +176,13 @@ void VersionReader::read_all(std::span<const Request> requests) {
   if (!std::ranges::is_sorted(sorted, {}, &Request::key)) std::ranges::sort(sorted, {}, &Request::key);
 
   FrameReads reads = new_reads();
-  format::IndexReader::Finger finger;
+  ThreadFingers::Lent finger(fingers_);
+  finger.guesses = sorted.size() < many_keys;
+  const auto key_at = [&](std::size_t i) { return format::block_key(sorted[i]->key); };
   std::vector<Type> types;
   types.reserve(sorted.size());
-  for (const Request* request : sorted) {
+  for (std::size_t hinted = finger.guesses ? sorted.size() : 0; const Request* request : sorted) {
+    if (types.size() == hinted) hinted = index_.expect_keys(key_at, hinted, sorted.size());
     const format::BlockEntry entry = block(request->key, finger);
     plan(*request, entry, reads);
     types.push_back(entry.layout.type);

@@ -3,6 +3,7 @@
 
 #include "client/context/context.hpp"
 #include "client/read/frame_reads.hpp"
+#include "client/read/thread_fingers.hpp"
 
 namespace cairn::client {
 
@@ -36,6 +37,7 @@ class VersionReader {
 
  private:
   void note_small_read();
+  bool wanted_again(const format::FrameRef& frame);
   format::BlockEntry block(std::string_view key, format::IndexReader::Finger& finger) const;
   void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
                    std::uint64_t size) const;
@@ -56,6 +58,9 @@ class VersionReader {
   std::atomic<bool> turns_stuck_ = false;  ///< Paused holders would otherwise delay every read.
   SegmentReader segments_;
   const format::IndexReader index_;
+  mutable ThreadFingers fingers_;
+  ReadAhead ahead_;
+  std::array<std::atomic<std::uint32_t>, 128> cut_frames_{};  ///< Hashes of the latest.
   std::atomic<std::uint64_t> small_reads_ = 0;
 };
 

@@ -7,7 +7,7 @@
 namespace cairn::client {
 
 /// One page of an index, from its frame.
-std::shared_ptr<const format::Page> decode_page(const Buffer& stored);
+std::shared_ptr<const format::Page> decode_page(ByteView stored);
 
 /// The index under `root`. The reader and the cache must outlive it. With no cache, pages are read directly
 /// rather than through a node's memory.

@@ -8,6 +8,7 @@
 namespace cairn::client {
 
 inline std::size_t memory_of(const Buffer& bytes) { return round_up(bytes.size(), page_bytes); }
+inline std::size_t memory_of(const std::string& bytes) { return bytes.size() + 256; }  ///< With its entry.
 
 /// What was made of recently read frames. A frame's place names its transaction, so none can go stale.
 /// Safe on many threads.
@@ -31,8 +32,16 @@ class PlaceCache {
   Lru<format::FrameRef, std::shared_ptr<const Content>> contents_;
 };
 
-/// Parsed index pages.
-using PageCache = PlaceCache<format::Page>;
+/// Index pages. As stored they are several times smaller, so those spare a large index its round trips.
+struct PageCache {
+  /// `bytes` are for the parsed ones. The stored, and those that are on their way, get half as much each.
+  explicit PageCache(std::size_t bytes) : parsed(bytes), stored(bytes / 2), ahead_bytes(bytes / 2) {}
+
+  PlaceCache<format::Page> parsed;
+  PlaceCache<std::string> stored;
+  const std::size_t ahead_bytes;
+};
+
 /// Decoded frames, so that a loop over neighbouring cells or small blocks fetches each once.
 using FrameCache = PlaceCache<Buffer>;
 

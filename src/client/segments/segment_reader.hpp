@@ -56,6 +56,8 @@ class SegmentReader {
   commit::MapStamp map_stamp() const { return session_.links.map()->stamp; }
   /// Has the owner of an evicted segment stage it, if there is room. Waits for nothing.
   void read_ahead(const format::SegmentRef& segment);
+  /// Whether the last reads of its segments found them only in the archive.
+  bool evicted(TxnId txn);
 
  private:
   Result<Buffer> first_try(Pending& pending);
@@ -68,7 +70,6 @@ class SegmentReader {
   void leave_laggard(Pending& pending);
   Result<Buffer> await_node(Pending& pending);
   TxnId version_or(TxnId owner) const { return version_ == TxnId::none ? owner : version_; }
-  bool evicted(TxnId txn);
   void set_evicted(TxnId txn, bool evicted);
   /// Both tiers say that they lack the segment. Asks the coordinator what that means.
   Status explain_absence(const format::SegmentId& segment, const Status& from_archive);

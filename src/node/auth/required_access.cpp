@@ -17,6 +17,7 @@ constexpr std::uint16_t first_node_type = 100;
 
 TxnId txn_in(const ReadShard& request) { return request.id.segment.pack.txn; }
 TxnId txn_in(const ReadArchived& request) { return request.range.segment.id.pack.txn; }
+TxnId txn_in(const ReadParts& request) { return txn_in(request.frames); }
 TxnId txn_in(const ReadShared& request) { return request.range.segment.id.pack.txn; }
 TxnId txn_in(const VerifyArchived& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const VerifyLog& request) { return request.segment.id.pack.txn; }
@@ -52,6 +53,8 @@ RequiredAccess demand_of(std::uint16_t type) {
       return {Access::read, txn_of<ReadShard>};
     case ReadArchived::type:
       return {Access::read, txn_of<ReadArchived>};
+    case ReadParts::type:
+      return {Access::read, txn_of<ReadParts>};
     case ReadShared::type:
       return {Access::read, txn_of<ReadShared>};
     case VerifyArchived::type:

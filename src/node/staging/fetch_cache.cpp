@@ -1,5 +1,7 @@
 #include "node/staging/fetch_cache.hpp"
 
+#include <algorithm>
+
 namespace cairn::node {
 
 bool FetchCache::get(const format::FrameRef& range, Callback<Buffer> done) {
@@ -39,6 +41,22 @@ void FetchCache::await_load(const format::FrameRef& range, const std::stop_token
 bool FetchCache::knows(const format::FrameRef& range) {
   const std::lock_guard lock(mutex_);
   return loading_.contains(range) || loaded_.find(range);
+}
+
+std::vector<format::FrameRef> FetchCache::parts_of(const format::SegmentRef& segment) {
+  const format::FrameRef first{segment}, end{segment, segment.length};
+  const std::lock_guard lock(mutex_);
+  std::vector<format::FrameRef> known = loaded_.keys_between(first, end);
+  for (auto load = loading_.lower_bound(first); load != loading_.end() && load->first < end; ++load)
+    known.push_back(load->first);
+  std::ranges::sort(known);
+  std::vector<format::FrameRef> parts;
+  for (const format::FrameRef& part : known) {
+    if (part.length < segment.length &&
+        (parts.empty() || parts.back().offset + parts.back().length <= part.offset))
+      parts.push_back(part);
+  }
+  return parts;
 }
 
 void FetchCache::forget(TxnId txn) {

@@ -24,6 +24,8 @@ class FetchCache {
   void await_load(const format::FrameRef& range, const std::stop_token& stop);
   /// Whether get would start no load.
   bool knows(const format::FrameRef& range);
+  /// The ranges within a segment that it knows, in order, with no two that overlap, and without the whole.
+  std::vector<format::FrameRef> parts_of(const format::SegmentRef& segment);
   void forget(TxnId txn);
 
  private:

@@ -54,7 +54,11 @@ void Stager::take_order(const Order& order, const net::Call<Order>& call, Pool& 
 }
 
 Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router)
-    : node_(node), shards_(shards), watch_(watch), longest_patience_(usual_patience) {
+    : node_(node),
+      shards_(shards),
+      watch_(watch),
+      longest_patience_(usual_patience),
+      parts_(node, shards, std::bind_front(&Stager::admit, this), router) {
   router.on_call<ReadArchived>([this](const ReadArchived& request, const net::Call<ReadArchived>& call) {
     check(request.range);
     const bool hot =
@@ -93,6 +97,8 @@ void Stager::stop() {
   bulk_fetches_.stop();
   stage_orders_.stop();
   verify_orders_.stop();
+  patchwork_.stop();
+  parts_.stop();
 }
 
 void Stager::admit(const ReadArchived& request, Owner client, Callback<Buffer> done) {
@@ -119,6 +125,7 @@ void Stager::read(const ReadArchived& request, Owner client, const Callback<Buff
   shards_.read(
       copy, range.offset, range.length, false, priority,
       [=, this](Result<Buffer> bytes) {
+        if (request.early) return done(std::move(bytes));
         const auto good = attempt([&] { format::check_frames(bytes.value(), copy.segment, range.offset); });
         if (good.ok()) return done(std::move(bytes));
         // Checking the whole copy makes the store forget it if it is damaged.
@@ -131,8 +138,9 @@ void Stager::read(const ReadArchived& request, Owner client, const Callback<Buff
 void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Buffer> done) {
   const format::FrameRef& range = request.range;
   const format::FrameRef all = whole(range.segment);
-  const format::FrameRef fetched =
-      cache_.knows(all) || (request.bulk && has_room(range.segment)) ? all : range;
+  const bool wholly = cache_.knows(all) || (request.bulk && has_room(range.segment));
+  const format::FrameRef fetched = wholly ? all : range;
+  if (request.early && !wholly) return done(Buffer());
   const Millis patience = std::max(request.patience, shortest_patience);
   if (patience < longest_patience_.load()) done = impatience_.bound(patience, std::move(done));
   const bool small = request.priority == Priority::small_read && fetched == range;
@@ -146,10 +154,11 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const auto load = [=, this, due = after(patience)](const FetchCache::Publish& publish,
                                                      const TransferWindow::Progress& progress) {
     Budget::Share memory;
-    const Buffer record = fetch(fetched, due, fetch_patience(patience, progress), [&] {
-      if (!small) memory = await_share(fetch_memory_, fetched.length);
-    });
-    pass_on(publish, record);
+    const auto reserve = [&] {
+      if (!small && !memory) memory = await_share(fetch_memory_, fetched.length);
+    };
+    pass_on(publish, fetched == all ? fetch_rest(all.segment, due, patience, progress, reserve)
+                                    : fetch(fetched, due, fetch_patience(patience, progress), reserve));
   };
   const bool is_new =
       cache_.get(fetched, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
@@ -159,7 +168,8 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const auto start = [this, fetched, load](const TransferWindow::Progress& progress) {
     cache_.load(fetched, [&](const FetchCache::Publish& publish) { load(publish, progress); });
   };
-  if (!small && fetched == all && format::is_long(all.segment.id.pack)) {
+  if (!small && fetched == all && format::is_long(all.segment.id.pack) &&
+      cache_.parts_of(all.segment).empty()) {
     const auto deliver = [this, all, pass_on](const Buffer& record) {
       cache_.load(all, [&](const FetchCache::Publish& publish) { pass_on(publish, record); });
     };
@@ -298,6 +308,24 @@ Buffer Stager::fetch(const format::FrameRef& range, Instant due, const archive::
   });
   if (auto copy = downloaded.ok() || borrows_first ? std::nullopt : borrow(range)) return std::move(*copy);
   return std::move(downloaded.value());
+}
+
+Buffer Stager::fetch_rest(const format::SegmentRef& segment, Instant due, Millis patience,
+                          const TransferWindow::Progress& progress,
+                          const std::function<void()>& before_memory) {
+  const auto here = [&](const format::FrameRef& gap) {
+    return fetch(gap, due, fetch_patience(patience, progress), before_memory)
+        .slice(format::shard_header_bytes, gap.length);
+  };
+  const auto beside = [=, this](const format::FrameRef& gap) {
+    return fetch(gap, due, fetch_patience(patience), [] {}).slice(format::shard_header_bytes, gap.length);
+  };
+  const std::vector<Buffer> patches = patchwork_.complete(segment, here, beside);
+  if (patches.empty()) return fetch(whole(segment), due, fetch_patience(patience, progress), before_memory);
+  const Buffer record = Buffer::allocate(format::shard_header_bytes + segment.length);
+  for (auto next = payload_of(record).begin(); const Buffer& patch : patches)
+    next = std::copy_n(patch.data(), patch.size(), next);
+  return record;
 }
 
 std::optional<Buffer> Stager::borrow(const format::FrameRef& range) {

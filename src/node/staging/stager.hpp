@@ -6,6 +6,8 @@
 #include "node/shards/shard_service.hpp"
 #include "node/staging/fetch_cache.hpp"
 #include "node/staging/fetch_deadlines.hpp"
+#include "node/staging/part_reads.hpp"
+#include "node/staging/segment_patchwork.hpp"
 #include "node/staging/span_queue.hpp"
 #include "node/tasks/archive_watch.hpp"
 
@@ -42,6 +44,9 @@ class Stager {
   /// Like download. If the archive fails, it tries a copy that another node has staged.
   Buffer fetch(const format::FrameRef& range, Instant due, const archive::Patience& patience,
                const std::function<void()>& before_memory);
+  /// The same for a whole segment, but for the parts of it that are known.
+  Buffer fetch_rest(const format::SegmentRef& segment, Instant due, Millis patience,
+                    const TransferWindow::Progress& progress, const std::function<void()>& before_memory);
   std::optional<Buffer> borrow(const format::FrameRef& range);
   void check_due(Instant due) const;
   bool has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes = 0) const;
@@ -68,6 +73,8 @@ class Stager {
   SpanQueue spans_{bulk_fetches_, std::bind_front(&Stager::fetch_run, this)};
   Pool stage_orders_{128};
   Pool verify_orders_{8};
+  SegmentPatchwork patchwork_{cache_};
+  PartReads parts_;
 };
 
 }  // namespace cairn::node

@@ -95,7 +95,8 @@ TEST_F(Index, AWalkHintsAtItsNextLeavesAndALoneLookupAtNone) {
     if (!hinted.contains(place)) surprises.insert(place);
     return memory.source()(place);
   };
-  const IndexReader reader(build(model, SIZE_MAX), source, [&](const FrameRef& at) { hinted.insert(at); });
+  const IndexReader reader(build(model, SIZE_MAX), source,
+                           [&](auto pages) { hinted.insert(pages.begin(), pages.end()); });
   ASSERT_GT(memory.pages.size(), 50U);
 
   IndexReader::Finger finger;
@@ -110,11 +111,33 @@ TEST_F(Index, AWalkHintsAtItsNextLeavesAndALoneLookupAtNone) {
   EXPECT_TRUE(hinted.empty());
 }
 
+TEST_F(Index, SparseKeysAndABackwardWalkHintAtTheirLeaves) {
+  const Model model = numbered(6000, 1000);
+  std::set<FrameRef> hinted;
+  std::set<FrameRef> read;
+  const auto source = [&](const FrameRef& place) { return read.insert(place), memory.source()(place); };
+  const FrameRef root = build(model, SIZE_MAX);
+  const IndexReader reader(root, source, [&](auto pages) { hinted.insert(pages.begin(), pages.end()); });
+
+  const auto key_at = [](std::size_t i) { return fmt::format("box{:07}", 150 * i); };
+  EXPECT_EQ(reader.expect_keys(key_at, 0, 40), 32U);
+  EXPECT_EQ(read.size(), 1U);
+  for (std::size_t i = 0; i < 40; ++i) ASSERT_TRUE(reader.find(key_at(i)));
+  read.erase(root);
+  EXPECT_TRUE(hinted == read);
+
+  hinted.clear();
+  IndexReader::Finger finger;
+  for (auto entry = model.rbegin(); entry != model.rend(); ++entry)
+    ASSERT_TRUE(reader.find(entry->first, finger));
+  EXPECT_EQ(read.size() - hinted.size(), 3U);  // The root, and two leaves.
+}
+
 TEST_F(Index, OnlyASmallIndexIsReadAheadOfLookups) {
   const auto hinted_of = [&](std::size_t keys) {
     std::set<FrameRef> hinted;
-    IndexReader(build(numbered(keys, 1000), SIZE_MAX), memory.source(), [&](const FrameRef& at) {
-      hinted.insert(at);
+    IndexReader(build(numbered(keys, 1000), SIZE_MAX), memory.source(), [&](auto pages) {
+      hinted.insert(pages.begin(), pages.end());
     }).expect_lookups(24);
     return hinted.size();
   };

@@ -1,0 +1,88 @@
+#include "client/read/read_ahead.hpp"
+
+#include <algorithm>
+
+#include "format/entry.hpp"
+#include "format/pack_numbers.hpp"
+
+namespace cairn::client {
+namespace {
+
+constexpr std::uint32_t most_segments_beyond = 256;
+// The table can only be read forwards.
+constexpr std::uint32_t most_packs_back = 8;
+
+}  // namespace
+
+void ReadAhead::note(const Trails::Read& read) {
+  std::unique_lock lock(mutex_);
+  const auto due = trails_.note(read);
+  lock.unlock();
+  if (!due) return;
+  Trails::Lead lead = *due;
+  const format::FrameRef& edge = lead.backwards ? read.first : read.last;
+  const EarlyBytes::Source source{this, setup_.reader.evicted(edge.segment.id.pack.txn), setup_.patience};
+  if (!source.evicted) {
+    lead.staged = 0;
+    lead.stages_other_writers = lead.fetches_other_writers;
+  }
+
+  std::uint64_t done = 0;
+  // `rest` of the segment's bytes lie ahead.
+  const auto ask_for = [&](const format::SegmentRef& segment, std::uint32_t rest) {
+    if (done < lead.fetched &&
+        (lead.fetches_other_writers || segment.id.pack.rank == edge.segment.id.pack.rank)) {
+      const std::uint32_t length = std::min<std::uint64_t>(rest, lead.fetched - done);
+      setup_.early.fetch({segment, lead.backwards ? rest - length : segment.length - rest, length}, source);
+    } else if (done < lead.staged && rest > 0) {
+      stage(segment);
+    }
+    done += rest;
+  };
+  ask_for(edge.segment, lead.backwards ? edge.offset : edge.segment.length - edge.offset - edge.length);
+  const std::uint64_t wanted = std::max(lead.fetched, lead.staged);
+  if (done >= wanted || table_failed_) return;
+  auto segments = attempt([&] { return beyond(edge.segment.id, lead, wanted - done); });
+  if (!segments.ok()) {
+    check_interrupt();
+    table_failed_ = true;
+    return;
+  }
+  for (const format::SegmentRef& segment : segments.value()) ask_for(segment, segment.length);
+}
+
+std::vector<format::SegmentRef> ReadAhead::beyond(const format::SegmentId& from, const Trails::Lead& lead,
+                                                  std::uint64_t bytes) const {
+  const auto key_of = from.pack.txn == setup_.version ? format::segment_key : format::borrowed_key;
+  format::PackId bound{from.pack.txn, from.pack.rank};
+  if (!lead.backwards) {
+    bound.rank += lead.stages_other_writers ? most_segments_beyond : 1;
+  } else if (format::ordinal_of(from.pack) >= most_packs_back) {
+    bound = from.pack;
+    bound.number -= most_packs_back;
+  } else if (lead.stages_other_writers) {
+    bound.rank -= std::min(bound.rank, most_packs_back);
+  }
+  const auto table = lead.backwards ? setup_.index.scan(key_of({bound}), key_of(from))
+                                    : setup_.index.scan(key_of(from) + '\0', key_of({bound}));
+  std::vector<format::SegmentRef> segments;
+  std::uint64_t found = 0;
+  while ((lead.backwards || (found < bytes && segments.size() < most_segments_beyond)) && table->next()) {
+    if (const auto segment = format::segment_named_by(table->key(), table->value()))
+      found += segments.emplace_back(*segment).length;
+  }
+  if (lead.backwards) std::ranges::reverse(segments);
+  segments.resize(std::min<std::size_t>(segments.size(), most_segments_beyond));
+  return segments;
+}
+
+void ReadAhead::stage(const format::SegmentRef& segment) {
+  {
+    const std::lock_guard lock(mutex_);
+    if (staged_.find(segment.id)) return;
+    staged_.insert(segment.id, {}, 1);
+  }
+  setup_.reader.read_ahead(segment);
+}
+
+}  // namespace cairn::client
