@@ -4,5 +4,6 @@
 set -euo pipefail
 
 [[ -z ${CAIRN_CONDA_PYTHON:-} ]] || exec echo "$CAIRN_CONDA_PYTHON"
-prefix=$("$(dirname "$0")/conda-prefix.sh" conda python=3.11 pip pytest numpy 'dask-core>=2026' netcdf4 matplotlib-base)
+prefix=$("$(dirname "$0")/conda-prefix.sh" conda python=3.11 pip pytest numpy 'dask-core>=2026' netcdf4 \
+  matplotlib-base xarray distributed zarr h5py)
 echo "${prefix:+$prefix/bin/python}"

@@ -26,7 +26,7 @@ BUILD = Path(os.environ.get("CAIRN_BUILD", ROOT / "build")).resolve()
 PASSED = Path(os.environ.get("XDG_CACHE_HOME", Path.home() / ".cache")) / "cairn/tidy"
 TIDY = "clang-tidy-19"
 # It needs headers that the build does not know.
-NOT_CHECKED = {ROOT / "tests/installed/amrex_test.cpp"}
+NOT_CHECKED = set(ROOT.glob("tests/installed/amrex*.cpp"))
 # A directive between two files makes readability-duplicate-include forget what the first included.
 SEAM = "#define CAIRN_END_OF_FILE\n"
 

@@ -5,7 +5,9 @@
 //   the block NAME/layout   its BoxArray, component count and ghost width
 //   the array NAME          its valid cells by AMReX's indices, with the component as a last coordinate
 //   the array NAME/rims     for each box and axis: its ghost cells, and its own values of what it shares
-// Level L of a hierarchy is the MultiFab NAME/level/L.
+// Level L of a hierarchy is the MultiFab NAME/level/L. With a Mesh, the hierarchy also has:
+//   the block NAME/mesh         a row of numbers for each level: its Geometry, and the ratio to the next
+//   the block NAME/components   their names, each ending in a zero byte
 #pragma once
 
 #include <AMReX_MultiFab.H>
@@ -15,6 +17,7 @@
 #endif
 
 #include <algorithm>
+#include <sstream>
 
 namespace cairn::amr {
 
@@ -27,6 +30,13 @@ struct SavedLayout {
   amrex::IntVect ghosts;
   GhostCells ghost_cells = GhostCells::save;
   int format = 2;  ///< In 1, which release 0.4.0 wrote, a rim is one row.
+};
+
+/// What a plotfile says of a hierarchy besides its values. Levels beyond those in use are not saved.
+struct Mesh {
+  amrex::Vector<amrex::Geometry> geometry;
+  amrex::Vector<amrex::IntVect> ratios;  ///< From each level to the next.
+  amrex::Vector<std::string> components;
 };
 
 /// How the calls below reach a MultiFab on a GPU, unless they are given another way.
@@ -257,18 +267,67 @@ bool is_in_use(const Field& field) {
   }
 }
 
+inline void erase_if_there(Transaction& transaction, void (Transaction::*erase)(std::string_view),
+                           const std::string& what) {
+  try {
+    (transaction.*erase)(what);
+  } catch (const NotFound&) {
+    return;
+  }
+}
+
 /// Erases whatever the base has of a MultiFab.
 inline void erase_field(Transaction& transaction, const std::string& name) {
-  const auto if_there = [&](void (Transaction::*erase)(std::string_view), const std::string& what) {
-    try {
-      (transaction.*erase)(what);
-    } catch (const NotFound&) {
-      return;
+  erase_if_there(transaction, &Transaction::erase, name + "/layout");
+  erase_if_there(transaction, &Transaction::erase_array, name);
+  erase_if_there(transaction, &Transaction::erase_array, name + "/rims");
+}
+
+template <class Number>
+std::vector<Number> numbers_in(const Version& version, const std::string& key) {
+  const std::vector<std::byte> bytes = version.get(key);
+  std::vector<Number> numbers(bytes.size() / sizeof(Number));
+  std::copy_n(bytes.data(), numbers.size() * sizeof(Number), reinterpret_cast<std::byte*>(numbers.data()));
+  return numbers;
+}
+
+inline std::string join_names(const std::vector<std::string>& names) {
+  std::string text;
+  for (const std::string& name : names) {
+    if (name.empty() || name.find('\0') != name.npos || std::count(names.begin(), names.end(), name) > 1)
+      throw Invalid("the component name \"" + name + "\" is empty, is given twice, or has a zero byte");
+    text += name + '\0';
+  }
+  return text;
+}
+
+constexpr std::size_t mesh_head = 3;
+constexpr std::size_t mesh_axis = 6;
+constexpr std::size_t mesh_row = mesh_head + mesh_axis * dimensions;
+
+/// For each level, the format, dimensions and coordinate system. Then for each axis, the domain's first and
+/// last cell, its two ends, whether it is periodic, and the ratio.
+inline std::vector<double> encode(const Mesh& mesh, int levels) {
+  std::vector<double> words;
+  const auto add = [&](auto... numbers) { (words.push_back(static_cast<double>(numbers)), ...); };
+  for (int level = 0; level < levels; ++level) {
+    const amrex::Geometry& geometry = mesh.geometry[level];
+    add(1, dimensions, geometry.CoordInt());
+    for (int axis = 0; axis < AMREX_SPACEDIM; ++axis) {
+      add(geometry.Domain().smallEnd(axis), geometry.Domain().bigEnd(axis), geometry.ProbLo(axis),
+          geometry.ProbHi(axis), geometry.isPeriodic(axis),
+          level + 1 < levels ? mesh.ratios[level][axis] : 0);
     }
-  };
-  if_there(&Transaction::erase, name + "/layout");
-  if_there(&Transaction::erase_array, name);
-  if_there(&Transaction::erase_array, name + "/rims");
+  }
+  return words;
+}
+
+template <class Field, class Allocator>
+int levels_in_use(const std::string& name, const std::vector<Field, Allocator>& levels) {
+  const auto in_use = levels.rend() - std::find_if(levels.rbegin(), levels.rend(), is_in_use<Field>);
+  if (in_use == 0 || in_use > most_levels)
+    throw Invalid("the hierarchy " + name + " must have 1 to 64 levels that are defined");
+  return static_cast<int>(in_use);
 }
 
 }  // namespace detail
@@ -325,24 +384,74 @@ template <class Field, class Allocator>
 void save(Transaction& transaction, const std::string& name, const std::vector<Field, Allocator>& levels,
           GhostCells ghost_cells = GhostCells::save, const DeviceCopy& copy = gpu_copy) {
   using namespace detail;
-  const auto in_use = levels.rend() - std::find_if(levels.rbegin(), levels.rend(), is_in_use<Field>);
-  if (in_use == 0 || in_use > most_levels)
-    throw Invalid("the hierarchy " + name + " must have 1 to 64 levels that are defined");
+  const int in_use = levels_in_use(name, levels);
   int level = 0;
   for (; level < in_use; ++level)
     save(transaction, level_name(name, level), field_of(levels[level]), ghost_cells, copy);
-  // A base may have had finer levels.
-  for (; level < most_levels && speaks_for_all(field_of(levels.front())); ++level) {
-    erase_field(transaction, level_name(name, level));
+  if (!speaks_for_all(field_of(levels.front()))) return;
+  // A base may have had finer levels, or another mesh.
+  for (; level < most_levels; ++level) erase_field(transaction, level_name(name, level));
+  erase_if_there(transaction, &Transaction::erase, name + "/mesh");
+  erase_if_there(transaction, &Transaction::erase, name + "/components");
+}
+
+/// The same with the mesh, which yt needs. In an AmrCore, that is `{Geom(), refRatio(), names}`.
+template <class Field, class Allocator>
+void save(Transaction& transaction, const std::string& name, const std::vector<Field, Allocator>& levels,
+          const Mesh& mesh, GhostCells ghost_cells = GhostCells::save, const DeviceCopy& copy = gpu_copy) {
+  using namespace detail;
+  const int in_use = levels_in_use(name, levels);
+  if (mesh.geometry.size() < in_use || mesh.ratios.size() < in_use - 1)
+    throw Invalid("the mesh of " + name + " needs a Geometry for each level, and a ratio between each two");
+  for (int level = 0; level < in_use; ++level) {
+    if (field_of(levels[level]).nComp() != mesh.components.size())
+      throw Invalid("the mesh of " + name + " needs one name for each component");
+    if (level > 0 && amrex::refine(mesh.geometry[level - 1].Domain(), mesh.ratios[level - 1]) !=
+                         mesh.geometry[level].Domain())
+      throw Invalid("the domains in the mesh of " + name + " do not have its ratios");
   }
+  const std::string components = join_names(mesh.components);
+  save(transaction, name, levels, ghost_cells, copy);
+  if (!speaks_for_all(field_of(levels.front()))) return;
+  const DeviceScope on_host(transaction, {});
+  transaction.put(name + "/mesh", encode(mesh, in_use), {static_cast<std::uint64_t>(in_use), mesh_row});
+  transaction.put(name + "/components", components);
+}
+
+/// Throws NotFound unless the hierarchy was saved with its mesh, and Invalid if it had other dimensions.
+inline Mesh mesh_of(const Version& version, const std::string& name) {
+  using namespace detail;
+  const auto words = numbers_in<double>(version, name + "/mesh");
+  if (words.empty() || words.size() % mesh_row != 0 || words[0] != 1 || words[1] != dimensions)
+    throw Invalid("the block " + name + "/mesh is not a mesh in " + std::to_string(dimensions) +
+                  " dimensions");
+  Mesh mesh;
+  for (std::size_t row = 0; row < words.size(); row += mesh_row) {
+    amrex::IntVect first, last, ratio;
+    amrex::RealBox ends;
+    amrex::Array<int, AMREX_SPACEDIM> periodic{};
+    for (int axis = 0; axis < AMREX_SPACEDIM; ++axis) {
+      const double* own = &words[row + mesh_head + mesh_axis * axis];
+      first[axis] = static_cast<int>(own[0]);
+      last[axis] = static_cast<int>(own[1]);
+      ends.setLo(axis, static_cast<amrex::Real>(own[2]));
+      ends.setHi(axis, static_cast<amrex::Real>(own[3]));
+      periodic[axis] = static_cast<int>(own[4]);
+      ratio[axis] = static_cast<int>(own[5]);
+    }
+    mesh.geometry.emplace_back(amrex::Box(first, last), ends, static_cast<int>(words[row + 2]), periodic);
+    if (row + mesh_row < words.size()) mesh.ratios.push_back(ratio);
+  }
+  const auto text = numbers_in<char>(version, name + "/components");
+  std::istringstream names(std::string(text.begin(), text.end()));
+  for (std::string one; std::getline(names, one, '\0');) mesh.components.push_back(one);
+  return mesh;
 }
 
 /// Throws NotFound if the version has no such MultiFab, and Invalid if it had other dimensions.
 inline SavedLayout layout_of(const Version& version, const std::string& name) {
   using namespace detail;
-  const std::vector<std::byte> bytes = version.get(name + "/layout");
-  std::vector<std::int32_t> words(bytes.size() / sizeof(std::int32_t));
-  std::copy_n(bytes.data(), words.size() * sizeof(std::int32_t), reinterpret_cast<std::byte*>(words.data()));
+  const auto words = numbers_in<std::int32_t>(version, name + "/layout");
   const auto demand = [&](bool sound) {
     if (!sound)
       throw Invalid("the block " + name + "/layout is not the layout of a MultiFab in " +

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# The AMReX adapter, in one, two and three dimensions.
+# The AMReX adapter, in one, two and three dimensions, and yt on what it saves.
 set -euo pipefail
 
 amrex=$("$SOURCE/scripts/install-amrex.sh")
@@ -12,7 +12,8 @@ fi
 read -ra flags < <(pkg-config --cflags --libs cairn gtest)
 check() {
   "${CXX:-g++}" -std=c++17 -Wall -Wextra -Werror -fopenmp -DAMREX_SPACEDIM="$1" -isystem "$amrex/include" \
-    "$SOURCE/tests/installed/amrex_test.cpp" "$amrex/lib/libamrex_$1d.so" -Wl,-rpath,"$amrex/lib" "${flags[@]}" -o "test-$1d"
+    "$SOURCE"/tests/installed/amrex{,_plot}_test.cpp \
+    "$amrex/lib/libamrex_$1d.so" -Wl,-rpath,"$amrex/lib" "${flags[@]}" -o "test-$1d"
   OMP_NUM_THREADS=1 "./test-$1d"
 }
 checks=()
@@ -21,3 +22,8 @@ for dimensions in 1 2 3; do
   checks+=($!)
 done
 for one in "${checks[@]}"; do wait "$one"; done
+
+export PYTHONDONTWRITEBYTECODE=1 MPLCONFIGDIR=$PWD XDG_CONFIG_HOME=$PWD OMP_NUM_THREADS=1
+/usr/bin/python3 -m pip install --no-index --no-deps --target . --find-links "${CAIRN_BUILD:-$SOURCE/build}" cairn
+cp "$SOURCE/tests/installed/amrex_yt.py" .
+/usr/bin/python3 -m pytest amrex_yt.py

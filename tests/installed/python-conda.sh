@@ -9,7 +9,7 @@ if [[ -z $python ]]; then
   exit 77
 fi
 "$python" -m pip install --no-index --no-deps --target . --find-links "${CAIRN_BUILD:-$SOURCE/build}" cairn
-cp -r "$SOURCE/tests/installed/conda" .
+cp -r "$SOURCE/tests/installed/conda" "$SOURCE/tests/python" .
 # The second needs conda's C++ runtime, so the first must not have loaded the system's.
 MPLCONFIGDIR=$PWD "$python" -c 'import cairn, matplotlib.pyplot'
-"$python" -m pytest conda
+PATH=$(dirname "$python"):$PATH PYTHONPATH=$PWD "$python" -m pytest conda python/test_{xarray,export}.py

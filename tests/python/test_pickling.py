@@ -34,8 +34,9 @@ def test_a_pickle_holds_no_secret_and_needs_no_variable(store: cairn.Store, run:
     for _ in range(2):  # Closing one copy leaves the others alone.
         store, run, version, block, array = pickle.loads(text)
         assert run.name in store.runs() and run.newest() == 1 and version["u"][1] == 1
-        for handle in (version, run, store):
-            handle.close()
+        version.close()
+        run.close()
+        store.close()
         assert block[2] == array[2] == 2
 
 

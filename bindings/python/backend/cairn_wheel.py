@@ -16,15 +16,20 @@ ROOT = PACKAGE.parents[2]
 VERSION = re.findall(r"project\(cairn VERSION (\S+)", (ROOT / "CMakeLists.txt").read_text())[0]
 NAME = f"cairn-{VERSION}"
 DIST_INFO = f"{NAME}.dist-info"
+PROJECT = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
 
 
 def metadata() -> bytes:
-    project = tomllib.loads((ROOT / "pyproject.toml").read_text())["project"]
-    fields = ["Metadata-Version: 2.1", f"Name: {project['name']}", f"Version: {VERSION}",
-              f"Summary: {project['description']}", f"Requires-Python: {project['requires-python']}",
-              *(f"Requires-Dist: {dependency}" for dependency in project["dependencies"]),
+    fields = ["Metadata-Version: 2.1", f"Name: {PROJECT['name']}", f"Version: {VERSION}",
+              f"Summary: {PROJECT['description']}", f"Requires-Python: {PROJECT['requires-python']}",
+              *(f"Requires-Dist: {dependency}" for dependency in PROJECT["dependencies"]),
               "Classifier: Typing :: Typed", "Description-Content-Type: text/markdown"]
     return "\n".join([*fields, "", ""]).encode() + (ROOT / "docs/python.md").read_bytes()
+
+
+def entry_points() -> bytes:
+    return "".join(f"[{group}]\n" + "".join(f"{name} = {target}\n" for name, target in points.items())
+                   for group, points in PROJECT["entry-points"].items()).encode()
 
 
 def private_libraries(module: Path) -> list[Path]:
@@ -54,6 +59,7 @@ def write_wheel(folder: Path, platform: str, module: Path, extras: dict[str, Pat
         files[f"cairn/{file.relative_to(module.parent)}"] = stripped(file)
     files[f"cairn/_native{sysconfig.get_config_var('EXT_SUFFIX')}"] = stripped(module)
     files[f"{DIST_INFO}/METADATA"] = metadata()
+    files[f"{DIST_INFO}/entry_points.txt"] = entry_points()
     files[f"{DIST_INFO}/WHEEL"] = (
         f"Wheel-Version: 1.0\nGenerator: cairn\nRoot-Is-Purelib: false\nTag: {tag}\n".encode())
     record = f"{DIST_INFO}/RECORD"

@@ -12,6 +12,7 @@ from ._block import Block
 from ._device import DeviceArray, OnDevice
 from ._errors import (Aborted, BufferFull, Corrupt, Error, Invalid, IoError, Lost, NotFound, OutcomeUnknown,
                       Refused, Unavailable)
+from ._export import export
 from ._native import VERSION as __version__
 from ._run import Run
 from ._status import (Activity, AwaitedRanks, ClusterStatus, DrainStatus, Exposure, NodeStatus, OpenStatus,
@@ -28,7 +29,7 @@ __all__ = [
     "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OnDevice", "OpenStatus", "OutcomeUnknown",
     "Participant", "PruneReport", "RecoverReport", "Refused", "Region", "Retention", "RoomStatus", "Run",
     "RunStatus", "Sample", "Store", "Transaction", "Unavailable", "VerifyReport", "Version", "VersionInfo",
-    "VersionTimes", "WriteStats", "__version__", "connect", "mpi", "open_archive",
+    "VersionTimes", "WriteStats", "__version__", "connect", "export", "mpi", "open_archive",
 ]
 
 # Tracebacks and help() then show the public names.

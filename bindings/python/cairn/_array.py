@@ -57,8 +57,8 @@ class Array:
         """The boxes as they were put: all, or those that meet `region`."""
         return [Box(*box) for box in self._native.boxes(region)]
 
-    def cell(self, at: Iterable[int]) -> int | float | complex | None:
-        """None if no box covers the cell."""
+    def cell(self, at: Iterable[int]) -> Any:
+        """A plain number, or None if no box covers the cell."""
         value = np.empty((1,) * self.ndim, self.dtype)
         uncovered, = self._native.read_into(((at, value),), True, None)
         return None if uncovered else value.item()

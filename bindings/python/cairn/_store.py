@@ -67,7 +67,7 @@ def connect(config: str | os.PathLike[str] | None = None, *, timeout: float | No
     on its way in or out. `threads` share the compression and decompression of a large block. `effort`
     fixes how hard to compress; by default, that depends on how long the writer waits for the nodes.
     """
-    path = _absolute(config or os.environ.get("CAIRN_CONFIG", ""))
+    path = _absolute(config or os.environ.get("CAIRN_CONFIG") or "")
     return Origin(path, b"", timeout, memory_bytes, compress, threads, effort).connect()
 
 

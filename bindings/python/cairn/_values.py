@@ -16,7 +16,7 @@ Name: TypeAlias = str | bytes
 Key = TypeVar("Key", bound=Name)
 Values: TypeAlias = NDArray[Any]
 
-DTYPES = tuple(np.dtype(code) for code in "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 u1 u1 u1 u1 u1 f2 c8 c16 ?".split())
+DTYPES = tuple(map(np.dtype, "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 u1 u1 u1 u1 u1 f2 c8 c16 ?".split()))
 """In the order of cairn::Type, some of which are held as bytes."""
 
 
@@ -131,7 +131,7 @@ class Sample:
     """A cell in one version. Its value is None if that has no such array, or no box with the cell."""
 
     version: VersionInfo
-    value: int | float | complex | None
+    value: Any
 
 
 @dataclass(frozen=True, slots=True)

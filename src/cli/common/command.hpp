@@ -81,6 +81,7 @@ Command get_command();
 Command read_command();
 Command history_command();
 Command mount_command();
+Command export_command();
 Command newest_command();
 Command ls_command();
 Command persist_command();

@@ -4,7 +4,7 @@ import secrets
 from pathlib import Path
 from typing import Any
 
-import dask.array  # type: ignore[import]
+import dask.array
 import netCDF4  # type: ignore[import]
 import numpy as np
 import pytest

@@ -1,0 +1,212 @@
+"""`xarray.open_dataset(RUN, engine="cairn")`. Only xarray imports this. See docs/analysis.md."""
+
+import os
+import warnings
+from collections.abc import Callable, Iterable, Mapping, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from math import prod
+from typing import Any, TypeVar
+
+import numpy as np
+import pandas
+import xarray
+from xarray.backends import BackendArray, BackendEntrypoint
+from xarray.core import indexing
+
+from ._array import Array
+from ._errors import Invalid, NotFound
+from ._origin import VersionOrigin
+from ._run import Run
+from ._slicing import SCRATCH_BYTES
+from ._store import connect, open_archive
+from ._tiles import AxisNames, fill_all, tile_shape
+from ._values import ArrayInfo, Box, Values, VersionInfo
+
+_VERSIONS_AT_ONCE = 8
+_CHUNK_BYTES = 128 << 20
+_MOST_LABELS = 1 << 24
+"""A coordinate takes memory for each cell, so a longer one is left out if it only counts from 0."""
+_SCHEME = "cairn://"
+_EXACT_INTEGERS = 2 ** 53
+_Item = TypeVar("_Item")
+_Result = TypeVar("_Result")
+
+
+def _each(work: Callable[[_Item], _Result], items: Sequence[_Item]) -> list[_Result]:
+    if len(items) < 2:
+        return list(map(work, items))
+    with ThreadPoolExecutor(_VERSIONS_AT_ONCE) as pool:
+        return list(pool.map(work, items))
+
+
+def _line_of(run: Run) -> list[VersionInfo]:
+    """The newest fit version of each step on the run's current line, or all fit ones if none has a step."""
+    line = [info for info in run.versions()
+            if info.state in ("committed", "persisted") and not info.abandoned and not info.unfit]
+    if not line:
+        raise NotFound(f"run {run.name!r} has no fit version")
+    by_step = {info.step: info for info in line if info.step is not None}
+    if by_step and (others := [info.version for info in line if info.step is None]):
+        warnings.warn(f"versions {others} of run {run.name!r} have no step, and are left out")
+    return [by_step[step] for step in sorted(by_step)] or line
+
+
+@dataclass(repr=False, eq=False)
+class _Steps(BackendArray):  # type: ignore[misc]
+    """One array in all steps. A step that lacks it has no version here."""
+
+    name: str
+    versions: list[VersionOrigin | None]
+    bounds: Box
+    order: str
+    dtype: np.dtype[Any]
+    fill: Any
+
+    @property
+    def shape(self) -> tuple[int, ...]:
+        return (len(self.versions), *self.bounds.count)
+
+    def __getitem__(self, key: Any) -> Any:
+        if not isinstance(key, indexing.VectorizedIndexer):
+            return self._read(key.tuple)
+        return indexing.explicit_indexing_adapter(key, self.shape, indexing.IndexingSupport.OUTER, self._read)
+
+    def _read(self, key: tuple[Any, ...]) -> Values:
+        steps, *axes = (range(first, first + count)[part] if isinstance(part, slice)
+                        else (np.atleast_1d(part) % count + first).tolist()
+                        for part, first, count in zip(key, (0, *self.bounds.start), self.shape))
+        # Each step lies in the order of the boxes, which spares turning them.
+        turn = slice(None, None, 1 if self.order == "C" else -1)
+        out = np.empty((len(steps), *map(len, axes[turn])), self.dtype)
+        out = out.transpose(0, *range(1, out.ndim)[turn])
+
+        def read_step(number: int) -> None:
+            if (version := self.versions[steps[number]]) is None:
+                out[number] = self.fill
+            else:
+                self._gather(version.array(self.name), axes, out[number])
+
+        _each(read_step, range(len(steps) if out.size else 0))
+        return out.squeeze(tuple(axis for axis, part in enumerate(key) if isinstance(part, int)))
+
+    def _gather(self, array: Array, axes: Sequence[Sequence[int]], out: Values) -> None:
+        """An axis has a range or a list of coordinates. Lists are picked from the ranges around them."""
+        spans = [axis if isinstance(axis, range) else range(min(axis), max(axis) + 1) for axis in axes]
+        sparse = [number for number, (axis, span) in enumerate(zip(axes, spans))
+                  if axis is not span and (len(axis) != len(span) or axis != list(span))]
+        if not sparse:
+            return self._fill(array, spans, out)
+        if prod(map(len, spans)) * out.itemsize > max(SCRATCH_BYTES, out.nbytes):
+            cut = max(sparse, key=lambda number: len(spans[number]))
+            half = len(axes[cut]) // 2
+            for part in (slice(half), slice(half, None)):
+                self._gather(array, [*axes[:cut], axes[cut][part], *axes[cut + 1:]],
+                             out[(slice(None),) * cut + (part,)])
+            return
+        around = np.empty(list(map(len, spans)), self.dtype)
+        self._fill(array, spans, around)
+        for number in sparse:
+            around = around.take(np.array(axes[number]) - spans[number].start, number)
+        out[...] = around
+
+    def _fill(self, array: Array, spans: list[range], out: Values) -> None:
+        if array.dtype == self.dtype and all(span.step == 1 for span in spans):
+            region = Box((span.start for span in spans), out.shape)
+            for gap in array.read(region, out, allow_gaps=True).uncovered:
+                out[gap.slices(region.start)] = self.fill
+            return
+        found = array[tuple(slice(span.start, span.stop, span.step) for span in spans)]
+        values = found.filled(0)
+        if array.dtype.kind in "iu" and self.dtype.kind in "fc" and max(
+                int(values.max()), -int(values.min())) > _EXACT_INTEGERS:
+            raise Invalid(f"{self.name!r} has integers that {self.dtype} would round; open the run with "
+                          f"fill_values={{{self.name!r}: ...}} to keep their type")
+        out[...] = values
+        if found.mask.any():
+            out[found.mask] = self.fill
+
+
+def _variable(name: str, found: dict[VersionOrigin, ArrayInfo], line: list[VersionOrigin],
+              fill: Any) -> tuple[_Steps, tuple[int, ...]]:
+    """The values, and the chunks that suit them."""
+    if len({len(info.bounds.count) for info in found.values()}) > 1:
+        raise Invalid(f"the array {name!r} changes its number of dimensions; name it in drop_variables")
+    start = [min(axis) for axis in zip(*(info.bounds.start for info in found.values()))]
+    stop = [max(axis) for axis in zip(*(info.bounds.stop for info in found.values()))]
+    bounds = Box(start, (end - first for first, end in zip(start, stop)))
+    dtype = np.result_type(*{info.dtype for info in found.values()})
+    if fill is None:
+        fill = np.nan
+        if dtype.kind not in "fc" and (len(found) < len(line) or not all(
+                _each(lambda version: fill_all(version.array(name).boxes(), bounds), line))):
+            dtype = np.result_type(dtype, np.float32)
+    elif dtype.kind not in "fc" and np.asarray(fill).astype(dtype).item() != fill:
+        raise Invalid(f"the fill value {fill!r} does not fit {name!r}, which is {dtype}")
+    newest, info = list(found.items())[-1]
+    corner = newest.array(name).boxes(Box(info.bounds.start, [1] * len(start)))
+    tile = tile_shape((corner or [bounds])[0].count, bounds.count, info.order, _CHUNK_BYTES // dtype.itemsize)
+    versions = [version if version in found else None for version in line]
+    return _Steps(name, versions, bounds, info.order, dtype, fill), (1, *tile)
+
+
+def _labels(line: list[VersionInfo]) -> dict[str, Any]:
+    labels: dict[str, Any] = {"version": ("step", np.array([info.version for info in line], np.uint64))}
+    if line[0].step is not None:
+        labels["step"] = [info.step for info in line]
+    if any(info.time is not None for info in line):
+        labels["time"] = ("step", np.array([info.time for info in line], float))
+    return labels
+
+
+class Backend(BackendEntrypoint):  # type: ignore[misc]
+    description = "A run of the Cairn checkpoint store, with its steps as a dimension"
+
+    def guess_can_open(self, filename_or_obj: object) -> bool:
+        given = filename_or_obj
+        return given.startswith(_SCHEME) if isinstance(given, str) else isinstance(given, Run)
+
+    def open_dataset(self, filename_or_obj: str | Run, *, drop_variables: str | Iterable[str] | None = None,
+                     config: str | os.PathLike[str] | None = None,
+                     archive: str | os.PathLike[str] | None = None, prefix: str = "",
+                     dims: Sequence[str] | Mapping[str, Sequence[str]] = (),
+                     fill_values: Mapping[str, Any] | None = None) -> Any:
+        run = filename_or_obj
+        if not isinstance(run, Run):
+            with connect(config) if archive is None else open_archive(archive) as store:
+                run = store._family.origin.run(run.removeprefix(_SCHEME))
+        elif config is not None or archive is not None:
+            raise Invalid("a Run has its store already; give config or archive only with a run's name")
+        line = _line_of(run)
+        origins = [VersionOrigin.of(run._family.origin, run.name, info) for info in line]
+        arrays: dict[str, dict[VersionOrigin, ArrayInfo]] = {}
+        for origin, infos in zip(origins, _each(lambda origin: origin.shared().arrays(prefix), origins)):
+            for info in infos:
+                arrays.setdefault(info.name, {})[origin] = info
+        fill_values = fill_values or {}
+        if unknown := {*fill_values, *(dims if isinstance(dims, Mapping) else ())} - arrays.keys():
+            raise NotFound(f"no step of run {run.name!r} has an array {min(unknown)!r}")
+        for name in [drop_variables] if isinstance(drop_variables, str) else drop_variables or ():
+            arrays.pop(name, None)
+
+        variables = {}
+        spans: dict[str, range] = {}
+        usual = AxisNames()
+        for name in sorted(arrays):
+            steps, chunks = _variable(name, arrays[name], origins, fill_values.get(name))
+            names = usual.of(steps.bounds)
+            given = (dims.get(name, ()) if isinstance(dims, Mapping) else dims)[:len(names)]
+            names[:len(given)] = given
+            for dim, span in zip(names, map(range, steps.bounds.start, steps.bounds.stop)):
+                if spans.setdefault(dim, span) != span:
+                    raise Invalid(f"the dimension {dim!r} is {span} in {name!r}, but {spans[dim]} elsewhere; "
+                                  "give dims for each array by its name")
+            names.insert(0, "step")
+            variables[name] = xarray.Variable(names, indexing.LazilyIndexedArray(steps),
+                                              encoding={"preferred_chunks": dict(zip(names, chunks))})
+        coords = {dim: pandas.RangeIndex(span) for dim, span in spans.items()
+                  if span.start != 0 or len(span) <= _MOST_LABELS} | _labels(line)
+        if taken := coords.keys() & variables.keys() - {"time", "version"}:
+            raise Invalid(f"the array {min(taken)!r} has a dimension's name; name it in drop_variables")
+        coords = {f"cairn_{name}" if name in variables else name: values for name, values in coords.items()}
+        return xarray.Dataset(variables, coords, line[-1].attributes)

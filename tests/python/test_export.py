@@ -1,0 +1,95 @@
+"""`cairn export`, read back by the real h5py and zarr."""
+
+import subprocess
+import tracemalloc
+from pathlib import Path
+from typing import Any
+
+import h5py  # type: ignore[import]
+import numpy as np
+import pytest
+import xarray
+import zarr
+
+import cairn
+
+from .support import MiB, assert_same, noise, save, script
+
+pytestmark = pytest.mark.parametrize("ending", ["h5", "zarr"])
+
+
+def opened(path: Path) -> Any:
+    return h5py.File(path) if path.suffix == ".h5" else zarr.open_group(str(path), mode="r")
+
+
+def test_arrays_blocks_and_attributes_leave_whole(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    cube = noise(70, 64, 66)
+    blocks = {"waves": noise(5, 3) * 1j, "flags": noise(4) > 0, "half": np.ones(3, "f2"), "none": noise(0, 2),
+              "records": np.array([(1, 2.5)], "i4,f8"), "cube": cube}
+    with run.begin(1, step=7, attributes={"solver": "ppm"}) as tx:
+        tx.put_many(blocks)
+        tx.put_box("cube", (-5, 0, 0), np.asfortranarray(cube[:33]))
+        tx.put_box("cube", (28, 0, 0), np.asfortranarray(cube[33:]))
+        tx.put_box("counts", (0,), [0, 1])
+        tx.put_box("fine/patches", (0, 0), np.ones((2, 2)))
+        tx.put_box("fine/patches", (1 << 20, 1 << 20), np.ones((1, 1)))
+    path = tmp_path / f"out.{ending}"
+    subprocess.run(["cairn", "export", run.name, "newest", path], check=True)
+    out = opened(path)
+    assert dict(out.attrs) == {"solver": "ppm", "cairn_run": run.name, "cairn_version": 1, "cairn_step": 7}
+    for key, values in blocks.items():
+        assert_same(out[f"blocks/{key}"][...], values)
+    assert_same(out["cube"][...], cube)
+    assert list(out["cube"].attrs["start"]) == [-5, 0, 0]
+    np.testing.assert_equal([out["fine/patches"][at, at] for at in (1, 2, 9999, -1)], [1, np.nan, np.nan, 1])
+    assert sorted(out["boxes/fine/patches"][...].tolist()) == [[[0, 0], [2, 2]], [[1 << 20] * 2, [1, 1]]]
+    assert list(tmp_path.iterdir()) == [path]
+    if ending == "zarr":
+        assert_same(xarray.open_zarr(path, consolidated=False).counts.values, np.arange(2))
+
+
+def test_no_name_collides_or_leads_outside(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    places = {"a": "a/%self", "a!": "a!", "a/b": "a/b", "../up": "%2E./up", "/root": "%/root", "50%": "50%25",
+              ".zattrs": "%2Ezattrs", "\udcff": "%FF"}
+    with run.begin(1) as tx:
+        for number, name in enumerate(places):
+            tx.put(name, [number])
+            tx.put_box(name, (0,), [-number])
+        tx.put_box("blocks/a!", (0,), [99])
+    cairn.export(run.open(1), tmp_path / f"out.{ending}")
+    out = opened(tmp_path / f"out.{ending}")
+    for number, place in enumerate(places.values()):
+        assert (out[f"blocks/{place}"][0], out[place][0]) == (number, -number)
+    assert out["%62locks/a!"][0] == 99
+
+
+def test_it_holds_only_a_part_in_memory(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    values = np.broadcast_to(np.arange(1024.0), (16384, 1024))
+    with run.begin(1) as tx:
+        tx.put("u", values)
+        tx.put_box("u", (0, 0), values)
+    tracemalloc.start()
+    cairn.export(run.open(1), tmp_path / f"out.{ending}")
+    _, peak = tracemalloc.get_traced_memory()
+    tracemalloc.stop()
+    assert MiB < peak < values.nbytes * 3 / 4
+    assert opened(tmp_path / f"out.{ending}")["u"][-1, -1] == 1023
+    subprocess.run(["rm", "-r", tmp_path / f"out.{ending}"], check=True)
+
+
+def test_a_failure_leaves_nothing_under_the_name(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    def status(*words: Any, before: tuple[str, ...] = ()) -> int:
+        return subprocess.run([*before, "cairn", "export", run.name, *words]).returncode
+
+    save(run, u=noise(MiB))
+    path = tmp_path / f"out.{ending}"
+    assert status("1", path, before=("prlimit", f"--fsize={MiB}")) == 1
+    assert status("2", path) == status("1", path, "--prefix", "v") == 3
+    assert status("1", path, "--format", "csv") == 2
+    assert not list(tmp_path.iterdir())
+    script(run, f"""
+        os.fsync = lambda _: os.kill(os.getpid(), 9)
+        cairn.export(run.open(1), {str(path)!r})""", status=-9)
+    assert not path.exists()
+    path.write_text("mine")
+    assert status("1", path) == 2 and path.read_text() == "mine"

@@ -1,0 +1,109 @@
+"""A run in the real xarray and dask."""
+
+import pickle
+from pathlib import Path
+from typing import Any
+
+import dask
+import distributed
+import numpy as np
+import pytest
+import xarray
+
+import cairn
+
+from .support import MiB, PATIENCE_S, bytes_received, noise, script
+
+
+def put(run: cairn.Run, step: int | None, start: tuple[int, ...], **arrays: Any) -> int:
+    with run.begin_next(step=step, time=None if step is None else step / 4) as tx:
+        for name, values in arrays.items():
+            tx.put_box(name, start, values)
+    return tx.id
+
+
+def moving(run: cairn.Run, order: Any = "C") -> Any:
+    """Saves a patch that moves, and gives what xarray should show."""
+    whole = np.full((3, 8, 5), np.nan)
+    for number in range(3):
+        whole[number, number:number + 6] = patch = noise(6, 5, seed=number)
+        put(run, 10 * number, (number - 2, 1), u=np.asarray(patch, order=order))
+    return xarray.DataArray(whole, {"step": [0, 10, 20], "x": range(-2, 6), "y": range(1, 6)})
+
+
+@pytest.mark.parametrize("order", "CF")
+def test_steps_are_a_dimension_and_gaps_are_missing(run: cairn.Run, order: str) -> None:
+    wanted = moving(run, order)
+    ds = xarray.open_dataset(run.name, engine="cairn", dims=("x", "y"), cache=False)
+    assert ds.time.values.tolist() == [0, 2.5, 5] and ds.version.values.tolist() == [1, 2, 3]
+    points = xarray.DataArray([4, 0, 2], dims="point")
+    choices: list[dict[str, Any]] = [
+        {}, {"step": -1}, {"step": 0, "x": 7, "y": 1}, {"x": slice(None, None, -3)}, {"x": slice(3, 3)},
+        {"step": [2, 0], "x": [5, 1, 1], "y": slice(1, 5, 2)}, {"x": points, "y": points}, {"y": []}]
+    for choice in choices:
+        xarray.testing.assert_equal(ds.u.isel(choice).drop_vars(["time", "version"]), wanted.isel(choice))
+
+
+def test_only_what_is_chosen_is_read(run: cairn.Run) -> None:
+    far = 1 << 24
+    put(run, 0, (0,), u=noise(2 * MiB))
+    put(run, 1, (far,), u=[1.5])
+    before = bytes_received()
+    got = xarray.open_dataset(run).u.sel(dim_0=[7, far]).values
+    assert bytes_received() - before < 4 * MiB
+    np.testing.assert_equal(got, [[noise(8)[7], np.nan], [np.nan, 1.5]])
+
+
+def test_it_follows_the_current_line(run: cairn.Run) -> None:
+    ids = [put(run, step, (0,), u=[float(step)]) for step in (1, 2, 3, 9)]
+    run.mark(ids[0], unfit=True)
+    run.open(ids[1]).array("u").read()
+    with run.begin_next(step=3, history="branch") as tx:
+        tx.put_box("u", (0,), [-3.0])
+    put(run, 4, (0,), u=[4.0])
+    put(run, 4, (0,), u=[-4.0])
+    ds = xarray.open_dataset(run)
+    assert ds.step.values.tolist() == [2, 3, 4] and ds.u.values.ravel().tolist() == [2, -3, -4]
+
+
+def test_integers_become_floats_only_for_gaps_and_are_never_rounded(run: cairn.Run) -> None:
+    put(run, None, (0,), whole=[1, 2], flags=[True, False], ids=[1, 2 ** 53 + 1])
+    put(run, None, (0,), whole=[3, 4])
+    ds = xarray.open_dataset(run)
+    assert ds.whole.values.dtype == int and "step" not in ds.coords
+    np.testing.assert_equal(ds["flags"].values, [[1, 0], [np.nan, np.nan]])
+    pytest.raises(cairn.Invalid, ds.ids.load)
+    filled = xarray.open_dataset(run, fill_values={"ids": -1})
+    assert filled.ids.values.tolist() == [[1, 2 ** 53 + 1], [-1, -1]]
+    pytest.raises(cairn.Invalid, xarray.open_dataset, run, fill_values={"ids": 0.5})
+
+
+def test_mistakes_are_named(run: cairn.Run) -> None:
+    pytest.raises(cairn.NotFound, xarray.open_dataset, run)
+    put(run, 0, (0,), short=[1.0], long=[1.0, 2.0], odd=[1.0])
+    put(run, 1, (0, 0), odd=[[1.0]])
+    with pytest.raises(cairn.Invalid, match="drop_variables"):
+        xarray.open_dataset(run)
+    with pytest.raises(cairn.Invalid, match="the dimension 'x'"):
+        xarray.open_dataset(run, drop_variables="odd", dims=["x"])
+    pytest.raises(cairn.NotFound, xarray.open_dataset, run, dims={"misspelt": ["x"]})
+    assert xarray.open_dataset(run, drop_variables="odd").sizes == {"step": 2, "dim_0": 2, "dim_0_1": 1}
+
+
+def test_dask_computes_in_other_processes(run: cairn.Run, tmp_path: Path) -> None:
+    wanted = moving(run).max("step").values
+    ds = xarray.open_dataset(f"cairn://{run.name}", engine="cairn", chunks={})
+    assert ds.u.chunks[0] == (1, 1, 1)
+    highest = pickle.loads(pickle.dumps(ds)).u.max("step")
+    np.testing.assert_equal(highest.compute(scheduler="processes", num_workers=1).values, wanted)
+    limits = {f"distributed.comm.timeouts.{name}": f"{PATIENCE_S}s" for name in ("connect", "tcp")}
+    with (dask.config.set(limits),
+          distributed.LocalCluster(n_workers=1, threads_per_worker=2, host="127.0.0.1", protocol="tcp",
+                                   processes=False, dashboard_address="127.0.0.1:0",
+                                   local_directory=str(tmp_path)) as cluster,
+          distributed.Client(cluster)):
+        np.testing.assert_equal(highest.compute().values, wanted)
+
+
+def test_cairn_alone_imports_none_of_the_tools(run: cairn.Run) -> None:
+    script(run, "assert not {'xarray', 'pandas', 'dask', 'yt', 'h5py', 'zarr'} & set(sys.modules)")
