@@ -139,7 +139,7 @@ TEST_F(Plot, TheMeshComesBack) {
   const std::string folder = "plt" + std::to_string(AMREX_SPACEDIM);
   amrex::WriteMultiLevelPlotfile(folder, 3, amrex::GetVecOfConstPtrs(state.levels), state.mesh.components,
                                  state.mesh.geometry, 0.25, {0, 0, 0}, state.mesh.ratios);
-  tracers.Checkpoint(folder, "tracers", true, names.reals, names.ints);
+  tracers.WritePlotFile(folder, "tracers", names.reals, names.ints);
 }
 
 TEST_F(Plot, ParticlesComeBackOnOtherRanksAndGrids) {
