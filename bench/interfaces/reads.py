@@ -70,6 +70,7 @@ def scattered(bench: Bench) -> None:
     blocks = bench.blocks(500_000, 256, "shuffled")
     for order in "share6", "share64", "share2000", "stride64", "stride2000", "random":
         bench.read(blocks, order, "many")
+    bench.read(blocks, "random", "queue")
     for order in "random", "skewed":
         bench.read(blocks, order, "loop", most=5000)
     bench.read(blocks, "share64", "many", evicted_by="open")

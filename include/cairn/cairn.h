@@ -180,6 +180,7 @@ typedef struct cairn_store cairn_store;
 typedef struct cairn_run cairn_run;
 typedef struct cairn_transaction cairn_transaction;
 typedef struct cairn_version cairn_version;
+typedef struct cairn_queue cairn_queue;
 typedef struct cairn_array cairn_array;
 
 // ---- Connecting ----
@@ -361,7 +362,7 @@ typedef struct cairn_read_request {
   size_t size;
 } cairn_read_request;
 /// Does all reads at once, into memory of this type, fetching each frame one time. Much faster than a loop
-/// over cairn_get.
+/// over cairn_get in no order.
 CAIRN_API cairn_code cairn_get_many_as(const cairn_version* version, cairn_type type,
                                        const cairn_read_request* requests, size_t count);
 /// The same with CAIRN_OTHER: as it cannot see the memory's type, it fails for a block of numbers.
@@ -379,6 +380,18 @@ typedef struct cairn_section_request {
 /// Like cairn_get_many_as, with a type and strides for each read.
 CAIRN_API cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_request* requests,
                                         size_t count);
+
+/// A queue of gets that cairn_queue_wait does all at once. Only that touches their memory, or finds fault
+/// with their keys, sizes and types. One thread at a time may use it.
+CAIRN_API cairn_code cairn_open_queue(const cairn_version* version, cairn_queue** queue);
+/// As for cairn_get_as. The macro cairn_queue_get takes no type, like cairn_get.
+CAIRN_API cairn_code cairn_queue_get_as(cairn_queue* queue, const char* key, uint64_t offset, cairn_type type,
+                                        void* into, size_t size);
+/// Does the gets, and empties the queue. If it fails, they stay for another wait, unless a get starts a new
+/// list.
+CAIRN_API cairn_code cairn_queue_wait(cairn_queue* queue);
+/// If nobody has waited for its gets, they are dropped, and standard error says so.
+CAIRN_API void cairn_close_queue(cairn_queue* queue);
 
 typedef int cairn_sink(const void* data, size_t size, void* user);
 /// Passes a range to `sink` in order, in bounded memory. A NULL `size` means up to the block's end.

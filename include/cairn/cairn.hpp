@@ -70,6 +70,8 @@ struct BlockRequest {
   std::uint64_t offset = 0;  ///< Where a part starts, in bytes. It must fall between two elements.
 };
 
+class GetQueue;
+
 /// A committed version. Reads return exactly its bytes, from whichever tier has them.
 class CAIRN_API Version {
  public:
@@ -78,6 +80,8 @@ class CAIRN_API Version {
 
   /// Empty only if the version surely has no such key.
   std::optional<BlockInfo> stat(std::string_view key) const;
+  /// The same for many keys, whose pages of the index are fetched at once.
+  std::vector<std::optional<BlockInfo>> stat_many(const std::vector<std::string>& keys) const;
   /// Visits the blocks whose keys start with `prefix`, in byte order, in bounded memory.
   void list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const;
   /// The first `most` of those whose keys are above `after`, for a caller that lists in steps.
@@ -106,11 +110,13 @@ class CAIRN_API Version {
     }
     if constexpr (!surely_a_view) get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});
   }
-  /// Does all reads at once, fetching each frame one time. Much faster than a loop over get.
+  /// Does all reads at once, fetching each frame one time. Much faster than a loop in no order.
   void get_many(const std::vector<ReadRequest>& requests) const;
   /// The same for whole blocks, into memory with any strides. Throws Invalid unless each matches its
   /// request: by default in shape and type, of which bytes and u8 count as one.
   void get_blocks(const std::vector<BlockRequest>& requests) const;
+  /// For a loop that wants the speed of get_many, in any order.
+  GetQueue queue() const;
   /// Passes a range to `sink` in order, in bounded memory. No `size` means up to the block's end.
   void stream(std::string_view key, std::uint64_t offset, std::optional<std::uint64_t> size,
               const std::function<void(const void*, std::size_t)>& sink) const;
@@ -134,6 +140,32 @@ class CAIRN_API Version {
   std::shared_ptr<client::VersionReader> reader_;
   std::shared_ptr<files::NamedFiles> files_;
   DeviceCopy device_;
+};
+
+/// Gets that are all done at once by `wait`. Only that touches their memory, or finds fault with them. One
+/// thread at a time may use it. If it is dropped with gets that nobody waited for, standard error says so.
+class CAIRN_API GetQueue {
+ public:
+  explicit GetQueue(Version version) : version_(std::move(version)) {}
+  GetQueue(GetQueue&&) noexcept = default;
+  ~GetQueue();
+
+  /// As for Version::get, get_many and get_blocks.
+  void get(std::string_view key, std::uint64_t offset, Pointer<void> into, std::size_t size);
+  void get(ReadRequest request);
+  void get_block(BlockRequest request);
+  std::size_t size() const { return ranges_.size() + blocks_.size(); }
+  /// Does the gets, and empties the queue. If it throws, they stay for another wait, unless a get starts a
+  /// new list.
+  void wait();
+  /// Drops the gets.
+  void clear();
+
+ private:
+  Version version_;
+  std::vector<ReadRequest> ranges_;
+  std::vector<BlockRequest> blocks_;
+  bool tried_ = false;
 };
 
 /// A commit in progress. Dropping it cancels only a commit that borrows memory, and the end of the Store or

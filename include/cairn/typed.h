@@ -1,5 +1,5 @@
-// Part of <cairn/cairn.h>. It makes cairn_put, cairn_put_borrowed and cairn_get pass on the type of the
-// numbers that their pointer points to, which a `void*` would lose.
+// Part of <cairn/cairn.h>. It makes cairn_put, cairn_put_borrowed, cairn_get and cairn_queue_get pass on the
+// type of the numbers that their pointer points to, which a `void*` would lose.
 #ifndef CAIRN_TYPED_H
 #define CAIRN_TYPED_H
 
@@ -104,5 +104,7 @@ struct CairnPointer<T*>
   cairn_put_as(transaction, key, CAIRN_TYPE_OF(data), data, __VA_ARGS__, true)
 #define cairn_get(version, key, offset, into, ...) \
   cairn_get_as(version, key, offset, CAIRN_TYPE_OF(into), into, __VA_ARGS__)
+#define cairn_queue_get(queue, key, offset, into, ...) \
+  cairn_queue_get_as(queue, key, offset, CAIRN_TYPE_OF(into), into, __VA_ARGS__)
 
 #endif

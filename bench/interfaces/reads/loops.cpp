@@ -115,6 +115,12 @@ struct Blocks {
     if (way == "loop") loop(0, order.size());
     if (way == "threads")
       on_threads(3, [&](std::size_t i) { loop(order.size() * i / 3, order.size() * (i + 1) / 3); });
+    if (way == "queue") {
+      cairn::GetQueue queue = version.queue();
+      for (const cairn::ReadRequest& request : requests)
+        queue.get(request.key, 0, request.into, request.size);
+      queue.wait();
+    }
     if (way == "many") version.get_many(requests);
     if (way == "list") version.list("", [&](const cairn::BlockInfo&) { ++listed; });
     const double took = now() - began;

@@ -14,6 +14,7 @@ from ._errors import (Aborted, BufferFull, Corrupt, Error, Invalid, IoError, Los
                       Refused, Unavailable)
 from ._export import export
 from ._native import VERSION as __version__
+from ._queue import GetQueue
 from ._run import Run
 from ._status import (Activity, AwaitedRanks, ClusterStatus, DrainStatus, Exposure, NodeStatus, OpenStatus,
                       RoomStatus, RunStatus)
@@ -26,10 +27,11 @@ from ._version import Version
 __all__ = [
     "Aborted", "Activity", "Advice", "Array", "ArrayInfo", "ArrayView", "AwaitedRanks", "Block", "Box",
     "BufferFull", "ClusterStatus", "Commit", "Corrupt", "DeviceArray", "DrainStatus", "Error", "Exposure",
-    "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OnDevice", "OpenStatus", "OutcomeUnknown",
-    "Participant", "PruneReport", "RecoverReport", "Refused", "Region", "Retention", "RoomStatus", "Run",
-    "RunStatus", "Sample", "Store", "Transaction", "Unavailable", "VerifyReport", "Version", "VersionInfo",
-    "VersionTimes", "WriteStats", "__version__", "connect", "export", "mpi", "open_archive",
+    "GetQueue", "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OnDevice", "OpenStatus",
+    "OutcomeUnknown", "Participant", "PruneReport", "RecoverReport", "Refused", "Region", "Retention",
+    "RoomStatus", "Run", "RunStatus", "Sample", "Store", "Transaction", "Unavailable", "VerifyReport",
+    "Version", "VersionInfo", "VersionTimes", "WriteStats", "__version__", "connect", "export", "mpi",
+    "open_archive",
 ]
 
 # Tracebacks and help() then show the public names.

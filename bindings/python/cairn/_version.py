@@ -1,7 +1,7 @@
 """Reading a version."""
 
 import io
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Any, Self, TypeVar, overload
 
 import numpy as np
@@ -15,6 +15,7 @@ from ._family import Family
 from ._file import RawFile
 from ._origin import VersionOrigin
 from ._records import dtype_of
+from ._queue import GetQueue
 from ._values import ArrayInfo, Key, Name, Values, array_info, version_info
 
 _PAGE_BLOCKS = 4096
@@ -60,7 +61,7 @@ class Version:
         if out is None:
             out = self._place_for(key, *self._native.stat((key,)))
         memory, device = locate(out)
-        self._native.read_blocks({key: memory}, device)
+        self._native.read_blocks(((key, memory),), device)
         return out
 
     def get_many(self, keys: Iterable[Key] | Mapping[Key, Values]) -> dict[Key, Values]:
@@ -68,16 +69,16 @@ class Version:
         if isinstance(keys, (str, bytes)):
             raise TypeError("get_many takes several keys; use get for one")
         if isinstance(keys, Mapping):
-            outs = dict(keys)
+            names, outs = list(keys), list(keys.values())
         else:
             names = list(keys)
-            outs = dict(zip(names, map(self._place_for, names, self._native.stat(names))))
-        if any_on_device(outs.values()):
-            for device, reads in by_device(outs.items()).items():
-                self._native.read_blocks(dict(reads), device)
-        else:
-            self._native.read_blocks(outs, None)
-        return outs
+            outs = self._places_for(names)
+        self._fill(names, outs)
+        return dict(zip(names, outs))
+
+    def queue(self) -> GetQueue:
+        """For a loop that wants the speed of get_many, in any order."""
+        return GetQueue(self._get_all)
 
     def read(self, key: Name, offset: int = 0, size: int | None = None) -> bytes:
         """A range of a block's bytes, by default up to its end. Raises Invalid if it passes that."""
@@ -118,6 +119,22 @@ class Version:
 
     def _missing(self, key: Name) -> NotFound:
         return NotFound(f"{self._name} has no key {key!r}")
+
+    def _get_all(self, keys: Sequence[Name], outs: Sequence[Any]) -> list[Any]:
+        fresh = iter(self._places_for([key for key, out in zip(keys, outs) if out is None]))
+        arrays = [next(fresh) if out is None else out for out in outs]
+        self._fill(keys, arrays)
+        return arrays
+
+    def _fill(self, keys: Sequence[Name], outs: Sequence[Any]) -> None:
+        if any_on_device(outs):
+            for device, reads in by_device(zip(keys, outs)).items():
+                self._native.read_blocks(reads, device)
+        else:
+            self._native.read_blocks(zip(keys, outs), None)
+
+    def _places_for(self, keys: Sequence[Name]) -> list[Values]:
+        return list(map(self._place_for, keys, self._native.stat(keys)))
 
     def _place_for(self, key: Name, found: tuple[str, int, int | str, tuple[int, ...]] | None) -> Values:
         if found is None:

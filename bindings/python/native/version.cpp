@@ -15,12 +15,7 @@ using VersionHandle = Handle<Version>;
 py::object stat(const VersionHandle& self, const py::iterable& given) {
   std::vector<std::string> keys;
   for (const py::handle key : given) keys.push_back(to_text(key, "a key"));
-  return to_python(self.use([&](const Version& version) {
-    std::vector<std::optional<BlockInfo>> blocks;
-    blocks.reserve(keys.size());
-    for (const std::string& key : keys) blocks.push_back(version.stat(key));
-    return blocks;
-  }));
+  return to_python(self.use([&](const Version& version) { return version.stat_many(keys); }));
 }
 
 py::object list_page(const VersionHandle& self, py::handle start, py::handle last, std::size_t most) {
@@ -65,16 +60,17 @@ void read_into(const VersionHandle& self, const py::iterable& reads, py::handle 
   });
 }
 
-void read_blocks(const VersionHandle& self, const py::dict& outs, py::handle device) {
+void read_blocks(const VersionHandle& self, const py::iterable& reads, py::handle device) {
   std::deque<View> views;
   std::vector<BlockRequest> requests;
-  requests.reserve(outs.size());
-  std::map<std::string, std::string> records;
-  for (const auto& [key, out] : outs) {
+  std::multimap<std::string, std::string> records;
+  for (const py::handle given : reads) {
+    const auto [key, out] = given.cast<std::pair<py::object, py::object>>();
     const View& view = views.emplace_back(out, View::write);
     auto [count, cells] = view.block();
     requests.push_back({to_text(key, "a key"), std::move(count), std::move(cells)});
-    if (std::string fields = view.fields(); !fields.empty()) records[requests.back().key] = std::move(fields);
+    if (std::string fields = view.fields(); !fields.empty())
+      records.emplace(requests.back().key, std::move(fields));
   }
   self.use([&](const Version& version, Unlocked& unlocked) {
     for (const auto& [key, fields] : records) {

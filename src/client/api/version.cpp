@@ -1,3 +1,5 @@
+#include <numeric>
+
 #include "client/cells/device_reads.hpp"
 #include "client/read/version_reader.hpp"
 #include "client/tree/named_files.hpp"
@@ -76,6 +78,19 @@ std::optional<BlockInfo> Version::stat(std::string_view key) const {
   if (const auto* file = named_file(files_.get(), key, [&] { return (block = reader_->stat(key)); }))
     return BlockInfo{std::string(key), file->size};
   return files::can_be_key(key) && files_ ? block : reader_->stat(key);
+}
+
+std::vector<std::optional<BlockInfo>> Version::stat_many(const std::vector<std::string>& keys) const {
+  std::vector<std::size_t> sorted(keys.size());
+  std::iota(sorted.begin(), sorted.end(), 0);
+  std::ranges::sort(sorted, {}, [&](std::size_t i) -> const std::string& { return keys[i]; });
+  const auto key_at = [&](std::size_t i) { return format::block_key(keys[sorted[i]]); };
+  std::vector<std::optional<BlockInfo>> blocks(keys.size());
+  for (std::size_t i = 0, hinted = 0; i < keys.size(); ++i) {
+    if (i == hinted && keys.size() > 1) hinted = reader_->index().expect_keys(key_at, i, keys.size());
+    blocks[sorted[i]] = stat(keys[sorted[i]]);
+  }
+  return blocks;
 }
 
 void Version::list(std::string_view prefix, const std::function<void(const BlockInfo&)>& visit) const {

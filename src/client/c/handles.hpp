@@ -26,6 +26,10 @@ struct cairn_version {
   const cairn_version_info* info;
 };
 
+struct cairn_queue {
+  cairn::GetQueue queue;
+};
+
 struct cairn_array {
   cairn::Array array;
   cairn_array_info info;
@@ -43,6 +47,7 @@ inline const Store& of(const cairn_store* handle) { return opened(handle, "store
 inline const Run& of(const cairn_run* handle) { return opened(handle, "run").run; }
 inline Transaction& of(cairn_transaction* handle) { return opened(handle, "transaction").transaction; }
 inline const Version& of(const cairn_version* handle) { return opened(handle, "version").version; }
+inline GetQueue& of(cairn_queue* handle) { return opened(handle, "queue").queue; }
 inline const Array& of(const cairn_array* handle) { return opened(handle, "array").array; }
 
 Participant participant_from(const cairn_participant* me);

@@ -26,10 +26,9 @@ std::vector<std::uint64_t> extents_above_one(const Extents& extents) {
 }
 
 /// A whole block may be read flat or folded, but not along other extents of as many dimensions.
-void check_shape(const Version& version, const cairn_section_request& request) {
+void check_shape(const cairn_section_request& request, const BlockInfo& block) {
   const auto wanted = extents_above_one(std::span(request.into.shape, request.into.dimensions));
-  if (!request.whole || request.offset != 0 || wanted.size() < 2) return;
-  const BlockInfo block = version.stat(request.key).value_or(BlockInfo{});
+  if (wanted.size() < 2) return;
   auto saved = extents_above_one(block.layout.shape);
   const Type type = memory_type_from(request.into.type).value_or(Type::bytes);
   const bool pairs =
@@ -40,6 +39,18 @@ void check_shape(const Version& version, const cairn_section_request& request) {
     fail(Errc::invalid, "the block {} has the shape {}, but the memory for it has {}, both in C's order",
          quote(request.key), saved, wanted);
   }
+}
+
+void check_shapes(const Version& version, std::span<const cairn_section_request> requests) {
+  std::vector<const cairn_section_request*> shaped;
+  std::vector<std::string> keys;
+  for (const cairn_section_request& request : requests) {
+    if (!request.whole || request.offset != 0 || request.into.dimensions < 2) continue;
+    shaped.push_back(&request);
+    keys.emplace_back(request.key);
+  }
+  const auto blocks = version.stat_many(keys);
+  for (std::size_t i = 0; i < keys.size(); ++i) check_shape(*shaped[i], blocks[i].value_or(BlockInfo{}));
 }
 
 }  // namespace
@@ -144,10 +155,27 @@ cairn_code cairn_get_sections(const cairn_version* version, const cairn_section_
     }
     if (!strided.empty()) of(version).get_blocks(strided);
     of(version).get_many(dense);
-    // The reads have fetched the index's pages all at once.
-    for (const auto& request : std::span(requests, count)) check_shape(of(version), request);
+    check_shapes(of(version), {requests, count});
   });
 }
+
+cairn_code cairn_open_queue(const cairn_version* version, cairn_queue** queue) {
+  return guarded([&] {
+    auto& result = cleared(queue);
+    result = new cairn_queue{of(version).queue()};
+  });
+}
+
+cairn_code cairn_queue_get_as(cairn_queue* queue, const char* key, uint64_t offset, cairn_type type,
+                              void* into, size_t size) {
+  return guarded([&] { of(queue).get(text(key, "the key"), offset, {into, memory_type_from(type)}, size); });
+}
+
+cairn_code cairn_queue_wait(cairn_queue* queue) {
+  return guarded([&] { of(queue).wait(); });
+}
+
+void cairn_close_queue(cairn_queue* queue) { delete queue; }
 
 cairn_code cairn_stream(const cairn_version* version, const char* key, uint64_t offset, const uint64_t* size,
                         cairn_sink* sink, void* user) {

@@ -217,6 +217,10 @@ cairn_code cairn_get_as(const cairn_version*, const char*, uint64_t, cairn_type,
 cairn_code cairn_get_many_as(const cairn_version*, cairn_type, const cairn_read_request*, size_t);
 cairn_code cairn_get_many(const cairn_version*, const cairn_read_request*, size_t);
 cairn_code cairn_get_sections(const cairn_version*, const cairn_section_request*, size_t);
+cairn_code cairn_open_queue(const cairn_version*, cairn_queue**);
+cairn_code cairn_queue_get_as(cairn_queue*, const char*, uint64_t, cairn_type, void*, size_t);
+cairn_code cairn_queue_wait(cairn_queue*);
+void cairn_close_queue(cairn_queue*);
 cairn_code cairn_stream(const cairn_version*, const char*, uint64_t, const uint64_t*, cairn_sink*, void*);
 cairn_code cairn_list_arrays(const cairn_version*, const char*, cairn_array_visitor*, void*);
 cairn_code cairn_open_array(const cairn_version*, const char*, cairn_array**);

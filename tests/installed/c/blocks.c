@@ -142,9 +142,30 @@ static void bytes_into_a_section(const cairn_run* run) {
   cairn_close_version(version);
 }
 
+static void queued_gets(const cairn_run* run) {
+  cairn_version* version = open_version(run, 1);
+  cairn_queue* queue = NULL;
+  FAILS(cairn_queue_wait(queue), CAIRN_INVALID, "the queue is not open");
+  OK(cairn_open_queue(version, &queue));
+  cairn_close_version(version);
+
+  float wrong[6];
+  OK(cairn_queue_get(queue, "a/grid", 0, wrong, sizeof wrong));
+  FAILS(cairn_queue_wait(queue), CAIRN_INVALID, "32-bit integers");
+  int32_t row[3] = {0};
+  char text[4] = "";
+  OK(cairn_queue_get(queue, "b/text", 2, text, 3));
+  OK(cairn_queue_get(queue, "a/grid", sizeof row, row, sizeof row));
+  CHECK(row[0] == 0);
+  OK(cairn_queue_wait(queue));
+  CHECK(same(text, "rro") && row[0] == 4 && row[2] == 6);
+  cairn_close_queue(queue);
+}
+
 int main(void) {
   cairn_run* run = open_run("c-blocks");
   plain_blocks(run);
+  queued_gets(run);
   bases(run);
   section(run, 10, 2, 1, 1);
   section(run, 11, 7, 13, 2);

@@ -1,0 +1,47 @@
+"""Gets that only queue."""
+
+import numpy as np
+import pytest
+
+import cairn
+
+from .support import assert_same, noise, save
+
+
+def test_the_wait_fills_and_returns_the_arrays_in_order(run: cairn.Run) -> None:
+    a, b = noise(4, 5), noise(7, dtype="i4")
+    queue = save(run, a=a, b=b).queue()
+    held = np.zeros((6, 7))
+    queue.get("b")
+    queue.get("a", held[1:-1, 1:-1])
+    queue.get("a")
+    assert not held.any()
+    for got, wanted in zip(queue.wait(), (b, a, a), strict=True):
+        assert_same(got, wanted)
+    assert_same(held[1:-1, 1:-1], a)
+    assert queue.wait() == []
+
+
+def test_a_failed_wait_keeps_its_gets_until_the_next_get(run: cairn.Run) -> None:
+    queue = save(run, a=noise(3)).queue()
+    queue.get("absent")
+    for _ in range(2):
+        with pytest.raises(cairn.NotFound, match="absent"):
+            queue.wait()
+    queue.get("a")
+    got, = queue.wait()
+    assert_same(got, noise(3))
+
+
+def test_a_with_block_waits_and_a_dropped_queue_warns(run: cairn.Run) -> None:
+    version = save(run, a=noise(3))
+    out = np.zeros(3)
+    with pytest.raises(ZeroDivisionError), version.queue() as queue:
+        queue.get("a", out)
+        raise ZeroDivisionError
+    with pytest.warns(RuntimeWarning, match="nobody waited"):
+        version.queue().get("a", out)
+    assert not out.any()
+    with version.queue() as queue:
+        queue.get("a", out)
+    assert_same(out, noise(3))
