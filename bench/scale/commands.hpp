@@ -55,8 +55,9 @@ void write_records(const std::filesystem::path& cluster, std::uint64_t versions)
 /// Has all ranks of a job restart. One comes that many seconds after the others.
 void run_meeting(const std::filesystem::path& cluster, std::uint32_t ranks, std::uint32_t seconds);
 
-/// Times versions from the last rank's finish to the last acknowledgement.
-void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, std::uint64_t versions);
+/// Times versions from the last rank's finish to the last acknowledgement. Its keys come `flight` earlier.
+void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, std::uint64_t versions,
+                 std::chrono::milliseconds flight);
 
 /// Drives the coordinator and the relays through one checkpoint, with a failover in its middle.
 void run_protocol(std::uint32_t writers, std::uint32_t nodes, std::uint32_t seconds);

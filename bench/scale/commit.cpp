@@ -27,14 +27,24 @@ class Crowd {
   }
 
   void finish(std::uint32_t rank) {
+    seats_[rank].update([](commit::Writing& writing, const client::Standing&) {
+      writing.receipt->early = false;
+      return true;
+    });
+  }
+
+  void hand_in_keys(std::uint32_t rank) {
     client::Home::Seat& seat = seats_[rank];
     client::KeyList list;
     mesh_.each_of(rank, [&](std::uint64_t number) { list.add_block(Mesh::key(number), {}); });
     const client::SortedKeys keys = list.sort(rank, seat.party());
+    commit::Receipt receipt{.totals = {.blocks = list.blocks()}, .early = true};
+    keys.note_in(receipt);
     seat.update([&](commit::Writing& writing, const client::Standing&) {
-      writing.receipt = {.totals = {.blocks = list.blocks()}, .index_entries = keys.entries};
+      writing.receipt = receipt;
       return true;
     });
+    if (!receipt.keys.empty()) return;
     const protocol::PutKeys message{seat.party(), 0, static_cast<std::uint32_t>(keys.chunks.size()),
                                     keys.chunks};
     client::Links& links = context_of(rank).session.links;
@@ -56,7 +66,8 @@ class Crowd {
 
 }  // namespace
 
-void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, std::uint64_t versions) {
+void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, std::uint64_t versions,
+                 std::chrono::milliseconds flight) {
   const ClientConfig config = load_client_config(cluster / "client.toml");
   const Run run = connect_to(cluster).run("commit-" + random_token(4));
   std::deque<client::Context> homes;
@@ -69,7 +80,12 @@ void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, 
     const double began = wall_s();
     Crowd crowd(homes, run.name(), version, mesh);
     const double admitted = wall_s();
-    ParallelFor(8).for_each(mesh.ranks - 1, [&](std::size_t rank, unsigned) { crowd.finish(rank + 1); });
+    ParallelFor(8).for_each(mesh.ranks - 1, [&](std::size_t rank, unsigned) {
+      crowd.hand_in_keys(rank + 1);
+      crowd.finish(rank + 1);
+    });
+    crowd.hand_in_keys(0);
+    std::this_thread::sleep_for(flight);
     const double last_finished = wall_s();
     crowd.finish(0);
     crowd.await_verdicts();

@@ -79,7 +79,9 @@ int main(int argc, char** argv) try {
   CLI::App* crowd = command("commit", "Have many simulated ranks commit together", cluster);
   add_mesh(crowd);
   crowd->add_option("--versions", commits)->check(CLI::PositiveNumber);
-  crowd->callback([&] { run_commits(folder, mesh, commits); });
+  std::uint32_t flight_ms = 0;
+  crowd->add_option("--flight-ms", flight_ms, "How long the last rank's last shards take");
+  crowd->callback([&] { run_commits(folder, mesh, commits, std::chrono::milliseconds(flight_ms)); });
 
   CLI::App* protocol = app.add_subcommand("protocol", "Drive the commit protocol with simulated writers");
   protocol->add_option("--writers", writers)->check(CLI::Range(1, 1'000'000));

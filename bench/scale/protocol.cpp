@@ -102,6 +102,7 @@ class Lab {
     to_coordinator_.clear();
   }
 
+  void seal() { sealed_ = true; }
   void finish() { finishing_ = true; }
   bool committed() const { return committed_ == writers_.size(); }
 
@@ -177,22 +178,27 @@ class Lab {
         });
     each_due(timing::writer_beat, [&](std::uint32_t rank) {
       Writing& writing = writers_[rank].writing();
-      if (writing.receipt) {
+      if (writing.finished()) {
         --writers_[rank].notice.report.serial;
       } else {
         ++writing.progress;
       }
       report(rank);
     });
-    if (!finishing_) return;
+    if (!sealed_) return;
     each_due(skew, [&](std::uint32_t rank) {
       Writing& writing = writers_[rank].writing();
-      if (writing.receipt) return;
+      if (writing.finished() || (writing.receipt && !finishing_)) return;
       writing.wanted = writing.spent;
-      writing.receipt = {{writing.spent, writing.spent, writing.spent, 30},
-                         500,
-                         {holding_of(rank, 16), holding_of(rank, 3 + rank % 13)}};
-      relays_[home_of(rank)].keys_arrived(writers_[rank].notice.report.party, true);
+      writing.receipt = {.totals = {writing.spent, writing.spent, writing.spent, 30},
+                         .index_entries = 500,
+                         .holdings = {holding_of(rank, 16)},
+                         .early = !finishing_};
+      if (finishing_) {
+        writing.receipt->last_holdings = {holding_of(rank, 16)};
+      } else {
+        relays_[home_of(rank)].keys_arrived(writers_[rank].notice.report.party, true);
+      }
       report(rank);
     });
   }
@@ -283,6 +289,7 @@ class Lab {
   Term term_ = Term{1} << 32;
   Millis now_{0};
   Millis began_{0};
+  bool sealed_ = false;
   bool finishing_ = false;
   std::size_t committed_ = 0;
   std::map<std::string, std::string> catalog_;
@@ -310,6 +317,8 @@ void run_protocol(std::uint32_t writers, std::uint32_t nodes, std::uint32_t seco
   lab.take_office();
   lab.phase("failover", lasting(1s));
   lab.phase("write", lasting(500ms * seconds));
+  lab.seal();
+  lab.phase("keys", lasting(skew));
   lab.finish();
   lab.phase("finish", [&](Millis passed) {
     if (passed > lease) fail(Errc::aborted, "the version did not commit");

@@ -13,6 +13,9 @@ namespace {
 // A node that has been away for longer knows nothing of what was written meanwhile.
 constexpr Millis served_lately = 30s;
 
+// Well below a writer's beat.
+constexpr Millis longest_unanswered = 150ms;
+
 constexpr std::size_t unsettled_per_beat = 512;
 constexpr std::size_t most_open = 32'768;
 // The coordinator needs about a tick for so many ranks, and several times as long if each comes alone.
@@ -26,12 +29,15 @@ void append_outcomes(auto& from, Relay::Effects& to) {
   append(from.doubted, to.doubted);
 }
 
-bool has_whole_receipt(const Report& report) {
-  const auto& writing = report.writing;
-  return writing && writing->receipt && writing->receipt->travels_whole(writing->ranks);
-}
+int stage_of(const Writing& writing) { return writing.finished() ? 2 : writing.receipt ? 1 : 0; }
 
 }  // namespace
+
+bool Relay::Entry::keyed() const {
+  if (!report->writing || !report->writing->receipt) return has_keys;
+  const Receipt& receipt = *report->writing->receipt;
+  return !receipt.keys.empty() || (has_keys && revised == receipt.revised);
+}
 
 void Relay::follow(Term term) {
   if (term <= term_) return;
@@ -70,19 +76,11 @@ void Relay::receive(NodeUpdate ruling) {
   if (ruling.map) map_.update(std::move(*ruling.map));
 
   for (auto& [party, verdict] : ruling.verdicts) {
-    const auto found = entries_.find(party);
-    if (found == entries_.end() || !found->second.report) continue;
-    Entry& entry = found->second;
-    // A rank's room is cut when the buffer fills, and then the coordinator needs to know what is spent.
-    if (entry.kept_back && !verdict.final() && entry.verdict && verdict.allowed < entry.verdict->allowed)
-      changed_.insert(party);
-    entry.verdict = std::move(verdict);
-    // The next coordinator must count it at once, though the party has yet to say so itself.
-    entry.report->admitted |= !entry.verdict->final();
-    if (!entry.report->gone) {
-      notify(party, entry);
-    } else if (entry.verdict->final() && !changed_.contains(party)) {
-      forget(party);
+    const auto others = std::exchange(verdict.others, {});
+    take_verdict(party, verdict);
+    for (const auto& [other, allowed] : others) {
+      verdict.allowed = allowed;
+      take_verdict(other, verdict);
     }
   }
   for (const auto& [party, serial] : ruling.dismissed) {
@@ -106,6 +104,26 @@ void Relay::receive(NodeUpdate ruling) {
   if (ruling.kept) effects_.kept = std::move(ruling.kept);
 }
 
+void Relay::take_verdict(PartyId party, const Verdict& verdict) {
+  const auto found = entries_.find(party);
+  if (found == entries_.end() || !found->second.report) return;
+  Entry& entry = found->second;
+  // A rank's room is cut when the buffer fills, and then the coordinator needs to know what is spent.
+  if (entry.kept_back && !verdict.final() && entry.verdict && verdict.allowed < entry.verdict->allowed)
+    changed_.insert(party);
+  entry.verdict = verdict;
+  // The next coordinator must count it at once, though the party has yet to say so itself.
+  entry.report->admitted |= !verdict.final();
+  if (!entry.report->gone) {
+    notify(party, entry);
+    // Such a rank does not say that it leaves. Should the notice be lost, the record answers its next report.
+    const auto& writing = entry.report->writing;
+    if (verdict.final() && verdict.ending.ok() && writing && writing->txn == verdict.txn) forget(party);
+  } else if (verdict.final() && !changed_.contains(party)) {
+    forget(party);
+  }
+}
+
 void Relay::keep_copies(const NodeUpdate& ruling) {
   for (const auto& [txn, news] : ruling.copies) {
     OpenCopy& copy = copies_[txn];
@@ -127,6 +145,11 @@ void Relay::receive(PeerId peer, ReportNotice notice) {
   entry.peer = peer;
   entry.heard = now_;
   entry.map = notice.map;
+  const auto& writing = notice.report.writing;
+  const bool advances =
+      writing &&
+      (!entry.report ? !notice.report.admitted
+                     : entry.report->writing && stage_of(*writing) > stage_of(*entry.report->writing));
   if (!entry.report || entry.report->gone || notice.report.serial > entry.report->serial) {
     // The coordinator repeats a refusal that still stands.
     if (entry.verdict && entry.verdict->refusal()) entry.verdict.reset();
@@ -136,7 +159,13 @@ void Relay::receive(PeerId peer, ReportNotice notice) {
     if (!entry.kept_back || due(entry)) changed_.insert(party);
   }
   if (leaving) return lose(party);
-  notify(party, entry);
+  if (!advances || !answer_can_wait(entry)) return notify(party, entry);
+  if (!entry.unanswered) entry.unanswered = now_;
+}
+
+bool Relay::answer_can_wait(const Entry& entry) const {
+  return in_touch() && !uncompared_ && !(entry.verdict && entry.verdict->final()) &&
+         !entry.report->needs(date());
 }
 
 bool Relay::routine(const Entry& entry, const Report& newer) {
@@ -147,7 +176,7 @@ bool Relay::routine(const Entry& entry, const Report& newer) {
   const std::uint64_t allowed = entry.verdict->allowed;
   // After a gap in the serials, it may have been at another home.
   return newer.serial == entry.report->serial + 1 && now.txn == entry.verdict->txn && now.held == was.held &&
-         !now.receipt && !now.abort && now.wanted <= allowed &&
+         stage_of(now) == stage_of(was) && !now.finished() && !now.abort && now.wanted <= allowed &&
          now.wanted - entry.wanted <= allowed - now.wanted;
 }
 
@@ -167,9 +196,10 @@ void Relay::renew(const std::set<PeerId>& peers) {
   }
 }
 
-void Relay::keys_arrived(PartyId party, bool all) {
+void Relay::keys_arrived(PartyId party, bool all, bool revised) {
   Entry& entry = entries_[party];
   entry.has_keys = all;
+  entry.revised = revised;
   if (!entry.report) entry.heard = now_;
   if (all) changed_.insert(party);
   std::erase(effects_.forgotten, party);
@@ -188,7 +218,8 @@ void Relay::pass(Millis elapsed) {
   // The coordinator adds its own grace, and the two together make the lease.
   const Millis limit = std::max(lease_ - timing::return_grace / 2, lease_ / 2);
   std::vector<PartyId> silent;
-  for (const auto& [party, entry] : entries_) {
+  for (auto& [party, entry] : entries_) {
+    if (entry.unanswered && now_ - *entry.unanswered >= longest_unanswered) notify(party, entry);
     if (now_ - entry.heard > limit && !(entry.report && entry.report->gone)) silent.push_back(party);
     if (entry.kept_back && due(entry)) changed_.insert(party);
   }
@@ -201,17 +232,23 @@ bool Relay::heartbeat_due() const {
 
 bool Relay::in_touch() const { return now_ - served_ < timing::out_of_touch; }
 
-std::vector<Holding> Relay::holdings_of(const std::vector<PartyId>& writers) const {
+Relay::Receipts Relay::receipts_of(const std::vector<PartyId>& writers,
+                                   const std::set<PartyId>& revised) const {
+  Receipts all;
   HoldingSet holdings;
   for (const PartyId party : writers) {
     const auto found = entries_.find(party);
     const Report* report = found != entries_.end() && found->second.report ? &*found->second.report : nullptr;
-    if (report == nullptr || !report->writing || !report->writing->receipt)
+    if (report == nullptr || !report->writing || !report->writing->receipt ||
+        report->writing->receipt->revised != revised.contains(party))
       fail(Errc::unavailable, "node {} no longer has a writer's receipt", self_);
-    check_receipt(*report->writing->receipt);
-    holdings.add(report->writing->receipt->holdings);
+    const Receipt& receipt = *report->writing->receipt;
+    check_holdings(receipt.holdings);
+    holdings.add(receipt.holdings);
+    if (!receipt.keys.empty()) all.keys.emplace(party, receipt.keys);
   }
-  return holdings.joined();
+  all.holdings = holdings.joined();
+  return all;
 }
 
 bool Relay::receipt_can_wait(PartyId party) const {
@@ -225,7 +262,8 @@ bool Relay::receipt_can_wait(PartyId party) const {
     return false;
   return std::ranges::any_of(entries_, [&](const auto& other) {
     const Writing* unfinished = writing_of(other.second);
-    return unfinished != nullptr && !unfinished->receipt && other.second.verdict->txn == entry.verdict->txn;
+    return unfinished != nullptr && stage_of(*unfinished) < stage_of(*writing) &&
+           other.second.verdict->txn == entry.verdict->txn;
   });
 }
 
@@ -303,18 +341,19 @@ void Relay::pass_on(PartyId party, Batch& batch) {
   entry.kept_back = false;
   if (entry.report->writing) entry.wanted = entry.report->writing->wanted;
   Report& report = batch.reports.emplace_back(*entry.report);
-  if (report.writing && report.writing->receipt && !has_whole_receipt(report)) {
+  if (report.writing && report.writing->receipt &&
+      !report.writing->receipt->travels_whole(report.writing->ranks)) {
     std::optional<Receipt>& receipt = report.writing->receipt;
     receipt->holdings = {};
     receipt->keys = {};
-    if (!entry.has_keys) receipt.reset();
+    if (!entry.keyed()) receipt.reset();
   }
   window_.add(serial::encode(report).size());
 }
 
 void Relay::notify(PartyId party, Entry& entry) {
-  VerdictNotice notice{party, entry.verdict, in_touch() && !uncompared_, lease_,
-                       entry.has_keys || has_whole_receipt(*entry.report)};
+  VerdictNotice notice{party, entry.verdict, in_touch() && !uncompared_, lease_, entry.keyed()};
+  entry.unanswered.reset();
   if (in_touch() && uncompared_) notice.problem = uncompared_message;
   notice.date = date();
   // Any notice may be dropped, and a writer must not be admitted with a map from before its version opened.

@@ -29,6 +29,11 @@ class Relay {
     std::optional<std::vector<TxnId>> kept;  ///< Comes before `fates`.
   };
 
+  struct Receipts {
+    std::vector<Holding> holdings;        ///< Joined.
+    std::map<PartyId, std::string> keys;  ///< Of those that have theirs.
+  };
+
   Relay(NodeId self, BootId boot, Millis lease) : self_(self), mark_{boot}, lease_(lease) {}
 
   /// Follows a coordinator, if its term is later than any so far.
@@ -40,7 +45,7 @@ class Relay {
   /// These connections' processes have shown life in another way than by a report.
   void renew(const std::set<PeerId>& peers);
   /// Some of the party's keys have come. Its receipt is passed on only when the node holds `all`.
-  void keys_arrived(PartyId party, bool all);
+  void keys_arrived(PartyId party, bool all, bool revised = false);
   void finished(TaskId task, TaskResult result);
 
   /// Call it every few tens of milliseconds.
@@ -58,9 +63,9 @@ class Relay {
   bool was_served() const { return unserved_for_ && !uncompared_; }
   const std::string& halted() const { return halted_; }
   const ClusterMap& map() const { return map_; }
-  /// Joins the holdings of the writers' receipts. Throws Unavailable if it lacks a receipt, and Invalid if
-  /// one makes no sense.
-  std::vector<Holding> holdings_of(const std::vector<PartyId>& writers) const;
+  /// Throws Unavailable if it lacks one of the receipts that a KeySource names, and Invalid if one makes no
+  /// sense.
+  Receipts receipts_of(const std::vector<PartyId>& writers, const std::set<PartyId>& revised) const;
   std::size_t parties() const { return entries_.size(); }
 
  private:
@@ -68,16 +73,22 @@ class Relay {
     std::optional<Report> report;  ///< Keys can come before it.
     PeerId peer = 0;
     Millis heard{0};
-    bool has_keys = false;
-    MapStamp map;  ///< What its last report said that it has.
+    bool has_keys = false;  ///< The node holds all that the party has sent it,
+    bool revised = false;   ///< and they are these.
+    MapStamp map;           ///< What its last report said that it has.
     std::optional<Verdict> verdict;
     Millis passed_on{0};
-    std::uint64_t wanted = 0;  ///< As last passed on.
-    bool kept_back = false;    ///< The coordinator lacks some routine progress.
+    std::uint64_t wanted = 0;          ///< As last passed on.
+    bool kept_back = false;            ///< The coordinator lacks some routine progress.
+    std::optional<Millis> unanswered;  ///< Since when.
+
+    /// Whether the keys that go with its receipt are here.
+    bool keyed() const;
   };
 
   void restart_session();
-  /// Whether the party's news is only a receipt, while another of the version's ranks here has yet to finish.
+  /// Whether the party's news is only a receipt, while another of the version's ranks here has yet to get as
+  /// far.
   bool receipt_can_wait(PartyId party) const;
   /// Whether it asks to be admitted to a version so large that its ranks go together, once in a tick.
   bool joins_crowd(PartyId party) const;
@@ -86,6 +97,9 @@ class Relay {
   void take_turn(NodeFacts& facts);
   void pass_on(PartyId party, Batch& batch);
   void keep_copies(const NodeUpdate& ruling);
+  void take_verdict(PartyId party, const Verdict& verdict);
+  /// Whether the answer would be no news, and a verdict is likely to follow soon.
+  bool answer_can_wait(const Entry& entry) const;
   void notify(PartyId party, Entry& entry);
   /// Whether the newer report can wait: the rank only got on with its work, well within its room.
   static bool routine(const Entry& entry, const Report& newer);

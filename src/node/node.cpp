@@ -238,7 +238,7 @@ class Node {
   Stager stager_{node_, shards_, archive_watch_, router_};
   SharedReads shared_reads_{node_, router_};
   KeySpool shelf_{node_.own().folder, node_.memory.shelved_keys};
-  Indexer indexer_{node_, shelf_, std::bind_front(&RelayHost::holdings_of, &relay_), router_};
+  Indexer indexer_{node_, shelf_, std::bind_front(&RelayHost::open_receipts, &relay_), router_};
   TaskRunner tasks_{node_, own_archive_, archive_watch_, indexer_,
                     [this](const archive::Patience& patience) { mounts_.demand_mounted(patience); }};
   StallWatch stalls_{node_};

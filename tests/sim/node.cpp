@@ -70,8 +70,9 @@ void Node::receive(Rank& rank, std::uint64_t stay, commit::ReportNotice notice) 
 }
 
 void Node::receive(commit::PartyId party, Keys keys) {
-  running_->shelf[party] = std::move(keys);
-  running_->relay.keys_arrived(party, true);
+  Keys& held = running_->shelf[party];
+  if (keys.revised || !held.revised) held = std::move(keys);
+  running_->relay.keys_arrived(party, true, held.revised);
   carry_out();
 }
 

@@ -183,6 +183,10 @@ void Oracle::take_commit(Book& book, const Record& record) {
   }
   const Index& index = world_.tiers.index(record.root);
   demand(index.authors.size() == record.ranks, "P2: {} commits without all its ranks", name_of(record));
+  for (const SegmentNumber number : index.segments) {
+    demand(world_.tiers.segment(number).settled, "P1: {} commits with a segment that was never stored there",
+           name_of(record));
+  }
   for (const auto& [rank, party] : index.authors) {
     demand(!told_unsaved_.contains(party), "{} commits after rank {} was told that it had not",
            name_of(record), rank);

@@ -40,7 +40,8 @@ Rank::Party& Rank::join(commit::Report report, Schedule::Action advance) {
 
 void Rank::leave(Party& party) {
   party.report.gone = party.changed = true;
-  send(party);
+  const auto& writing = party.report.writing;
+  if (!(writing && writing->finished() && party.decided() && party.verdict->ending.ok())) send(party);
   parties_.erase(commit::PartyId{party.report.party});
 }
 
@@ -132,7 +133,9 @@ void Rank::tick() {
   for (auto next = parties_.begin(); next != parties_.end();) {
     Party& party = next++->second;
     const bool writes = party.report.writing && !party.decided();
-    const bool busy = writes ? !std::exchange(watched, true) || !party.home_has_keys : !party.verdict;
+    const bool busy =
+        writes ? !std::exchange(watched, true) || !party.report.writing->finished() || !party.home_has_keys
+               : !party.verdict;
     const Millis beat = busy ? commit::timing::writer_beat : world_.plan.lease / 5;
     if (!party.decided() && world_.now() - party.sent >= beat - tick_period / 2) send(party);
     Schedule::Action(party.advance)();

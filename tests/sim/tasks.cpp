@@ -61,22 +61,26 @@ class Work : public std::enable_shared_from_this<Work> {
   }
 
   Status gather(const commit::BuildTask& task) {
-    for (const std::string& chunk : task.keys) {
-      const auto [party, keys] = serial::decode<std::pair<commit::PartyId, Keys>>(chunk);
-      if (Status flaw = take_in(task, party, keys); !flaw.ok()) return flaw;
-    }
+    std::vector<std::string> carried = task.keys;
     holdings_.add(task.holdings);
     for (const commit::KeySource& source : task.sources) {
       if (!answers(source.home)) return {Errc::unavailable, "a home does not answer"};
+      const Node& home = world_.node(source.home);
+      auto receipts = attempt([&] { return home.relay().receipts_of(source.writers, source.revised); });
+      if (!receipts.ok()) return receipts.failure();
+      holdings_.add(receipts.value().holdings);
+      for (const auto& [party, chunk] : receipts.value().keys) carried.push_back(chunk);
       for (const commit::PartyId party : source.writers) {
-        const auto& shelf = world_.node(source.home).shelf();
-        const auto keys = shelf.find(party);
-        if (keys == shelf.end()) return {Errc::unavailable, "a home lacks a writer's keys"};
+        if (receipts.value().keys.contains(party)) continue;
+        const auto keys = home.shelf().find(party);
+        if (keys == home.shelf().end() || keys->second.revised != source.revised.contains(party))
+          return {Errc::unavailable, "a home lacks a writer's keys"};
         if (Status flaw = take_in(task, party, keys->second); !flaw.ok()) return flaw;
       }
-      auto holdings = attempt([&] { return world_.node(source.home).relay().holdings_of(source.writers); });
-      if (!holdings.ok()) return holdings.failure();
-      holdings_.add(holdings.value());
+    }
+    for (const std::string& chunk : carried) {
+      const auto [party, keys] = serial::decode<std::pair<commit::PartyId, Keys>>(chunk);
+      if (Status flaw = take_in(task, party, keys); !flaw.ok()) return flaw;
     }
     if (!task.base) return {};
     const Index& base = world_.tiers.index(*task.base);
@@ -104,6 +108,7 @@ class Work : public std::enable_shared_from_this<Work> {
           .footprint = tiers.footprint(index_.segments.back()),
           .segments = world_.random.percent(3) ? format::small_table_segments + 1 : 0};
       holdings_.add(*holding);
+      tiers.segment(index_.segments.back()).settled = true;
       return TaskResult{.holdings = holdings_.joined(), .root = tiers.add_index(index_), .totals = totals};
     }
     return flight_->stalled() > 2s ? Step(failed(Errc::unavailable, "too few nodes took the index")) : Step();

@@ -19,6 +19,7 @@ using Shard = std::pair<SegmentNumber, std::uint8_t>;  ///< And its slot.
 struct Segment {
   format::SegmentRef ref;
   bool archived = false;
+  bool settled = false;  ///< Its writer has heard that enough shards are synced.
   /// Every slot that a node has held, with each life of the node in which it did.
   std::set<std::tuple<std::uint8_t, NodeId, std::uint32_t>> copies;
   std::set<std::uint32_t> blows;  ///< The faults that have destroyed a shard since it was last whole.
@@ -35,12 +36,13 @@ constexpr const char* reason_for(Flaw flaw) {
   return flaw == Flaw::overlap ? "two boxes overlap" : "two ranks wrote one key";
 }
 
-/// What a home holds of a writer that has finished.
+/// What a home holds of a writer that has sealed all its segments.
 struct Keys {
   TxnId txn = TxnId::none;
   std::uint32_t rank = 0;
   std::vector<SegmentNumber> segments;
   Flaw flaw = Flaw::none;
+  bool revised = false;
 };
 
 struct Index {

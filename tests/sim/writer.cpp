@@ -7,7 +7,12 @@ Writer::Writer(World& world, Rank& rank, commit::Report report, const Script& sc
       rank_(rank),
       script_(script),
       party_(&rank.join(std::move(report), [this] { advance(); })),
-      began_(world.now()) {}
+      began_(world.now()),
+      early_(world.random.percent(70)),
+      carries_keys_(world.random.percent(60)) {
+  // So many stay at the home.
+  if (world.random.percent(30)) receipt_.raw_key_bytes = limits::message_head_bytes;
+}
 
 void Writer::advance() {
   if (outcome_) return;
@@ -16,10 +21,10 @@ void Writer::advance() {
   if (!party_->verdict) {
     if (world_.now() - began_ > world_.plan.patience) end(Errc::unavailable);
   } else if (out_of_touch > world_.plan.patience) {
-    writing().receipt || writing().abort ? conclude() : give_up({Errc::unavailable, "no answer"});
+    writing().finished() || writing().abort ? conclude() : give_up({Errc::unavailable, "no answer"});
   } else if (script_.aborts && !writing().abort && world_.random.percent(25)) {
     give_up({Errc::aborted, "its user said so"});
-  } else if (writing().receipt) {
+  } else if (writing().finished()) {
     hand_in();
   } else if (!writing().abort && !(script_.stalls && !keys_.segments.empty())) {
     write();
@@ -33,6 +38,7 @@ void Writer::write() {
     if (const auto anew = tiers.place(rank_.map(), writing().txn, tiers.segment(*sealed_).ref.length)) {
       ++world_.counts["segments placed anew"];
       sealed_ = anew;
+      receipt_.revised = writing().receipt.has_value();
       receipt_.totals.footprint += tiers.footprint(*anew);
       flight_ = std::make_shared<Flight>(world_, rank_.process, *anew, [this] { advance(); });
     }
@@ -51,7 +57,8 @@ void Writer::write() {
         give_up({full ? Errc::buffer_full : Errc::unavailable, "too few nodes"});
       return;
     }
-    receipt_.holdings.push_back(*holding);
+    (writing().receipt ? receipt_.last_holdings : receipt_.holdings).push_back(*holding);
+    world_.tiers.segment(*sealed_).settled = true;
     keys_.segments.push_back(*std::exchange(sealed_, {}));
     flight_.reset();
     ++writing().progress;
@@ -62,12 +69,7 @@ void Writer::write() {
 
   if (keys_.segments.size() == script_.segments) {
     if (!await_room(receipt_.totals.footprint + 4 * KiB)) return;
-    keys_ = {writing().txn, writing().rank, keys_.segments, script_.flaw};
-    if (script_.flaw != Flaw::none) world_.oracle.flawed(party_->report, script_.flaw);
-    if (world_.random.percent(50)) receipt_.keys = serial::encode(std::pair(party_->report.party, keys_));
-    writing().receipt = receipt_;
-    party_->changed = true;
-    rank_.send(*party_);
+    report_receipt(keys_, false);
     return hand_in();
   }
   if (!sealed_) {
@@ -78,9 +80,26 @@ void Writer::write() {
     if (!sealed_) return;
     receipt_.totals += {length, length, tiers.footprint(*sealed_), 1};
   }
-  if (!await_room(receipt_.totals.footprint)) return;
+  const bool early = early_ && keys_.segments.size() + 1 == script_.segments;
+  if (!await_room(receipt_.totals.footprint + (early ? 4 * KiB : 0))) return;
   flight_ = std::make_shared<Flight>(world_, rank_.process, *sealed_, [this] { advance(); });
   flight_->advance(rank_.map());
+  if (!early) return;
+  Keys keys = keys_;
+  keys.segments.push_back(*sealed_);
+  report_receipt(keys, true);
+  if (receipt_.keys.empty()) rank_.send(*party_, keys);
+}
+
+void Writer::report_receipt(Keys& keys, bool early) {
+  keys = {writing().txn, writing().rank, keys.segments, script_.flaw, receipt_.revised};
+  if (script_.flaw != Flaw::none) world_.oracle.flawed(party_->report, script_.flaw);
+  if (carries_keys_) receipt_.keys = serial::encode(std::pair(party_->report.party, keys));
+  if (early || receipt_.revised) ++world_.counts[early ? "early receipts" : "revised receipts"];
+  receipt_.early = early;
+  writing().receipt = receipt_;
+  party_->changed = true;
+  rank_.send(*party_);
 }
 
 bool Writer::await_room(std::uint64_t wanted) {
@@ -97,7 +116,7 @@ bool Writer::await_room(std::uint64_t wanted) {
 }
 
 void Writer::hand_in() {
-  if (receipt_.travels_whole(writing().ranks)) return;
+  if (!receipt_.keys.empty()) return;
   if (party_->home_has_keys || (keys_sent_.first == rank_.stay() && world_.now() - keys_sent_.second < 1s))
     return;
   keys_sent_ = {rank_.stay(), world_.now()};
@@ -108,16 +127,16 @@ void Writer::give_up(Status why) {
   writing().abort = std::move(why);
   party_->changed = true;
   rank_.send(*party_);
-  stop_waiting_at_ = world_.now() + (writing().receipt ? world_.plan.patience : 2s);
+  stop_waiting_at_ = world_.now() + (writing().finished() ? world_.plan.patience : 2s);
 }
 
 void Writer::conclude() {
-  if (!party_->decided()) return end(writing().receipt ? Errc::outcome_unknown : Errc::aborted);
+  if (!party_->decided()) return end(writing().finished() ? Errc::outcome_unknown : Errc::aborted);
   const commit::Verdict& verdict = *party_->verdict;
   if (!verdict.ending.ok()) return end(verdict.ending.code);
   if (writing().txn == TxnId::none) return end(Errc::refused);
   // Within one term a second process for a rank aborts the version. Otherwise the index tells.
-  if (writing().receipt && party_->admitted_in == verdict.term) return end(Errc::ok);
+  if (writing().finished() && party_->admitted_in == verdict.term) return end(Errc::ok);
   const bool author = world_.tiers.index(verdict.root).authors.at(writing().rank) == party_->report.party;
   end(author ? Errc::ok : Errc::refused);
 }

@@ -26,6 +26,7 @@ class Writer {
   void advance();
   void write();
   bool await_room(std::uint64_t wanted);
+  void report_receipt(Keys& keys, bool early);
   void hand_in();
   void give_up(Status why);
   void conclude();
@@ -37,6 +38,8 @@ class Writer {
   Script script_;
   Rank::Party* party_;
   Millis began_;
+  const bool early_;  ///< It hands in a receipt while its last segment is on its way.
+  const bool carries_keys_;
   Millis busy_until_{0};
   Millis stop_waiting_at_ = Millis::max();
 

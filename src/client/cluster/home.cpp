@@ -56,7 +56,10 @@ Home::Seat::~Seat() {
   Party& party = home_.parties_.at(party_);
   party.report.gone = true;
   party.changed = true;
-  home_.send(party);
+  // A home forgets a rank as it tells it of the commit.
+  const auto& writing = party.report.writing;
+  if (!(writing && writing->finished() && party.standing.decided() && party.standing.verdict->ending.ok()))
+    home_.send(party);
   // They may still hold a report of it, and pass that on to a coordinator that has not seen it leave.
   for (const Contact& former : home_.former_homes_)
     former.channel->notify(net::pack(commit::ReportNotice{party.report}));
@@ -266,7 +269,8 @@ void Home::tick(Instant due) {
     if (party.standing.decided()) continue;
     const auto& writing = party.report.writing;
     const bool busy =
-        writing ? !std::exchange(watched, true) || !party.standing.home_has_keys : !party.standing.verdict;
+        writing ? !std::exchange(watched, true) || !writing->finished() || !party.standing.home_has_keys
+                : !party.standing.verdict;
     const Millis wanted = busy ? std::max(slowest_answer_, writing ? beat_of(*writing) : 0ms) : lease_;
     const Millis beat =
         std::clamp(wanted, commit::timing::writer_beat, std::max(commit::timing::writer_beat, lease_ / 5));

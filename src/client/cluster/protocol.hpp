@@ -114,6 +114,7 @@ struct Evict {
 struct KeyChunk {
   std::string first_key;
   std::string run;  ///< As one frame.
+  std::uint32_t entries = 0;
 };
 
 /// Some of a writer's sorted index entries, for its home to hold until the version is decided.
@@ -124,6 +125,7 @@ struct PutKeys {
   std::uint32_t first_chunk = 0;
   std::uint32_t total_chunks = 0;
   std::vector<KeyChunk> chunks;
+  bool revised = false;  ///< See commit::Receipt.
 };
 
 struct Held {

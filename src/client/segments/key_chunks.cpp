@@ -3,8 +3,6 @@
 namespace cairn::client {
 namespace {
 
-// A home has one chunk of each writer open while it merges, and reads a whole one to find a key.
-constexpr std::size_t chunk_bytes = 16 * KiB;
 constexpr std::size_t least_compressed_bytes = 2 * KiB;
 constexpr std::uint32_t seed = 0;
 
@@ -15,7 +13,8 @@ ByteSpan room_in(std::string& text) { return std::as_writable_bytes(std::span(te
 void ChunkWriter::add(std::string_view key, std::string_view value) {
   if (run_.bytes() == 0) first_key_ = key;
   run_.add(key, value);
-  if (run_.bytes() >= chunk_bytes) finish();
+  ++entries_;
+  if (run_.bytes() >= key_chunk_bytes) finish();
 }
 
 void ChunkWriter::finish() {
@@ -24,7 +23,8 @@ void ChunkWriter::finish() {
   raw_bytes_ += run.size();
   frame_.resize(run.size() + format::frame_overhead_bytes);
   const auto effort = run.size() < least_compressed_bytes ? format::Effort::none : format::Effort::best;
-  sink_({first_key_, frame_.substr(0, encoder_.encode(bytes_of(run), {}, effort, seed, room_in(frame_)))});
+  sink_({first_key_, frame_.substr(0, encoder_.encode(bytes_of(run), {}, effort, seed, room_in(frame_))),
+         std::exchange(entries_, 0)});
 }
 
 std::unique_ptr<format::Cursor> read_chunk(std::string_view run) {

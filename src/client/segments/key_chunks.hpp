@@ -7,6 +7,9 @@
 
 namespace cairn::client {
 
+/// A home has one chunk of each writer open while it merges, and reads a whole one to find a key.
+constexpr std::size_t key_chunk_bytes = 16 * KiB;
+
 class ChunkWriter {
  public:
   explicit ChunkWriter(std::function<void(protocol::KeyChunk)> sink) : sink_(std::move(sink)) {}
@@ -24,6 +27,7 @@ class ChunkWriter {
   format::RunBuilder run_;
   std::string first_key_;
   std::string frame_;
+  std::uint32_t entries_ = 0;
   std::uint64_t raw_bytes_ = 0;
 };
 

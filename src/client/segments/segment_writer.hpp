@@ -41,6 +41,10 @@ class SegmentWriter {
   commit::Totals totals() const;
   std::map<format::SegmentId, format::Placement> moved() const { return sender_->moves().placements; }
   std::vector<commit::Holding> finish() { return sender_->finish(setup_.patience.stop); }
+  /// See ShardSender.
+  bool settles_within(Millis time) { return sender_->settles_within(time); }
+  std::vector<commit::Holding> take_holdings() { return sender_->take_holdings(); }
+  Instant last_settled() const { return sender_->last_settled(); }
   Instant::duration room_wait() const { return sender_->room_wait(); }
   Status close() { return sender_->close(); }
 

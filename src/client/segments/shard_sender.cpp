@@ -50,6 +50,22 @@ std::vector<commit::Holding> ShardSender::finish(const std::stop_token& stop) {
   return holdings_.joined();
 }
 
+bool ShardSender::settles_within(Millis time) {
+  std::unique_lock lock(mutex_);
+  const auto over = [this] { return flights_.empty() || !failure_.ok(); };
+  return time > 0ms ? settled_.wait_for(lock, time, over) : over();
+}
+
+std::vector<commit::Holding> ShardSender::take_holdings() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(holdings_, {}).joined();
+}
+
+Instant ShardSender::last_settled() const {
+  const std::lock_guard lock(mutex_);
+  return last_settled_;
+}
+
 ShardSender::Moves ShardSender::moves() const {
   const std::lock_guard lock(mutex_);
   return moves_;
@@ -159,6 +175,7 @@ void ShardSender::settle_if_ready(const FlightPtr& flight) {
     }
   }
   holdings_.add(holding);
+  last_settled_ = Clock::now();
   end(flight);
 }
 

@@ -37,8 +37,13 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   /// `memory` is kept until the segment is settled.
   void send(const format::SegmentRef& segment, std::vector<format::ShardRecord> records,
             MemoryPool::Piece memory);
-  /// Waits until every segment is settled, and says who holds them.
+  /// Waits until every segment is settled, and says who holds those that it has not yet told of.
   std::vector<commit::Holding> finish(const std::stop_token& stop);
+  /// Whether `finish` would no longer wait after that time.
+  bool settles_within(Millis time);
+  /// Says who holds the segments that are settled so far.
+  std::vector<commit::Holding> take_holdings();
+  Instant last_settled() const;
   Moves moves() const;
   /// For how long nodes held its shards back before they could evict.
   Instant::duration room_wait() const;
@@ -98,6 +103,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   Status failure_;
   Instant::duration room_wait_{0};
   Instant waited_until_;
+  Instant last_settled_;
   bool ticking_ = false;
 };
 

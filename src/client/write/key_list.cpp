@@ -33,6 +33,15 @@ std::size_t KeyList::add_frame(std::uint32_t offset, std::uint32_t stored) {
   return frames_.size() - 1;
 }
 
+bool KeyList::move_segments(const std::map<format::SegmentId, format::Placement>& moved) {
+  bool news = false;
+  for (format::SegmentRef& segment : segments_) {
+    if (const auto found = moved.find(segment.id); found != moved.end())
+      news |= std::exchange(segment.placement, found->second) != found->second;
+  }
+  return news;
+}
+
 void KeyList::extend(std::size_t number, std::size_t frame, std::uint32_t skip, std::uint32_t length) {
   // An extent's frames lie end to end, and all but the last give it the same number of their first bytes.
   const auto continues = [&](const Stretch& last) {

@@ -13,6 +13,14 @@ struct SortedKeys {
   std::vector<protocol::KeyChunk> chunks;
   std::uint64_t entries = 0;
   std::uint64_t bytes = 0;  ///< Before compression.
+
+  /// Few keys come in the receipt, and need no message of their own.
+  void note_in(commit::Receipt& receipt) const {
+    const bool few = chunks.size() == 1 && chunks.front().run.size() <= commit::Receipt::most_key_bytes;
+    receipt.index_entries = entries;
+    receipt.keys = few ? chunks.front().run : "";
+    receipt.raw_key_bytes = bytes;
+  }
 };
 
 /// The index keys that a rank leaves out of the base (see format::Overlay).
@@ -26,11 +34,8 @@ class KeyList {
   /// The frame lies in the segment that will be added next.
   std::size_t add_frame(std::uint32_t offset, std::uint32_t stored);
   void add_segment(const format::SegmentRef& segment) { segments_.push_back(segment); }
-  void move_segments(const std::map<format::SegmentId, format::Placement>& moved) {
-    for (format::SegmentRef& segment : segments_) {
-      if (const auto found = moved.find(segment.id); found != moved.end()) segment.placement = found->second;
-    }
-  }
+  /// Returns whether any of that was news.
+  bool move_segments(const std::map<format::SegmentId, format::Placement>& moved);
   /// The block goes on with `length` raw bytes of the frame, from `skip`. A block of several frames fills
   /// each but its last alike, and no other block is extended meanwhile.
   void extend(std::size_t block, std::size_t frame, std::uint32_t skip, std::uint32_t length);

@@ -17,6 +17,10 @@ namespace {
 
 constexpr std::size_t key_message_bytes = 128 * KiB;
 constexpr Millis key_resend = 1s;
+// An early receipt costs a message, which is not worth it in a large job if the shards are about to be
+// synced.
+constexpr std::uint32_t ranks_per_ms_of_delay = 128;
+constexpr Millis longest_early_delay = 50ms;
 // A rank that never handed in its receipt knows the outcome, so it waits only briefly to hear it.
 constexpr Millis abort_wait = 2s;
 // A shorter wait is only in the statistics.
@@ -35,25 +39,31 @@ class RaisedFlag {
 
 bool decided(const Standing& standing) { return standing.decided(); }
 
-/// Goes on for as long as the home is the same, however slow it is.
-void send_keys(Links& links, Home::Seat& seat, const SortedKeys& keys, const std::stop_token& stop) {
+/// Goes on for as long as the home is the same, however slow it is. Returns the count of moves to the home
+/// that has them all, if one has.
+std::optional<std::uint64_t> send_keys(Links& links, Home::Seat& seat, const SortedKeys& keys, bool revised,
+                                       const std::stop_token& stop) {
   const Standing began = seat.standing();
   const auto total = static_cast<std::uint32_t>(keys.chunks.size());
-  for (std::uint32_t next = 0; next < total && !stop.stop_requested();) {
-    protocol::PutKeys message{seat.party(), next, total};
+  for (std::uint32_t next = 0; next < total;) {
+    if (stop.stop_requested()) return std::nullopt;
+    protocol::PutKeys message{seat.party(), next, total, {}, revised};
     for (std::size_t bytes = 0; next < total && bytes < key_message_bytes; ++next) {
       const protocol::KeyChunk& chunk = message.chunks.emplace_back(keys.chunks[next]);
       bytes += chunk.first_key.size() + chunk.run.size();
     }
     auto reply = links.start(began.home, Lane::bulk_write, message, {.silence = net::tuning::patience});
     for (const Instant due = after(silence_grace); !ready_within(reply, 20ms);) {
-      if (stop.stop_requested() || seat.standing().moves != began.moves) return;
+      if (stop.stop_requested() || seat.standing().moves != began.moves) return std::nullopt;
       // The keys would wait behind the shards that it has failed to take.
       if (Clock::now() > due && !links.prompt(began.home)) seat.leave(began);
     }
     // A home may answer small reports, and yet not take the keys.
-    if (!reply.get().ok()) return seat.leave(began);
+    if (reply.get().ok()) continue;
+    seat.leave(began);
+    return std::nullopt;
   }
+  return began.moves;
 }
 
 }  // namespace
@@ -443,30 +453,43 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
     SortedKeys own = list.sort(me_.rank, seat_->party(), erasures_);
     return reuse_ ? reuse_->completed(std::move(own)) : std::move(own);
   };
+  list.move_segments(segments.moved());
   SortedKeys keys = sorted();
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
   await_room(segments.totals().footprint + keys.bytes, segments.totals().stored_bytes);
 
   const Instant sealed = Clock::now();
-  std::vector<commit::Holding> holdings = segments.finish();
-  context_.effort_budget.waited(Clock::now() - sealed);
-  if (const auto moved = segments.moved(); !moved.empty()) {
-    list.move_segments(moved);
-    keys = sorted();
+  commit::Receipt receipt;
+  keys.note_in(receipt);
+  const bool early =
+      !segments.settles_within(std::min(Millis(me_.ranks / ranks_per_ms_of_delay), longest_early_delay));
+  std::optional<std::uint64_t> sent_at;
+  if (early) {
+    receipt.holdings = segments.take_holdings();
+    sent_at = hand_in_early(keys, receipt);
   }
-  commit::Receipt receipt{segments.totals(), keys.entries, std::move(holdings)};
+  (early ? receipt.last_holdings : receipt.holdings) = segments.finish();
+  const Instant settled = std::max(sealed, segments.last_settled());
+  context_.effort_budget.waited(settled - sealed);
+  if (list.move_segments(segments.moved())) {
+    keys = sorted();
+    keys.note_in(receipt);
+    receipt.revised = early;
+    sent_at.reset();
+  }
+  receipt.totals = segments.totals();
   receipt.totals.blocks = list.blocks() + (reuse_ ? reuse_->blocks() : 0);
   {
     const std::lock_guard lock(mutex_);
     receipt.totals.bytes = stats_.bytes;
     stats_.room_wait += segments.room_wait();
     stats_.stored_bytes = receipt.totals.stored_bytes;
-    stats_.finished = std::chrono::system_clock::now();
+    stats_.finished = std::chrono::system_clock::now() - (Clock::now() - settled);
     stats_.spooled_bytes = intake_.spilled_bytes();
     sent_ = true;
     ended_.notify_all();
   }
-  hand_in(keys, receipt);
+  hand_in(keys, receipt, sent_at);
 }
 
 void Writer::await_room(std::uint64_t wanted, std::uint64_t stored) {
@@ -494,23 +517,32 @@ void Writer::await_room(std::uint64_t wanted, std::uint64_t stored) {
   check_stop(stop_.get_token());
 }
 
-void Writer::hand_in(const SortedKeys& keys, const commit::Receipt& receipt) {
-  commit::Receipt with_keys = receipt;
-  // Those of all ranks may end up in the order for one range, uncompressed, and erased prefixes twice.
-  if (keys.chunks.size() == 1 && keys.bytes * me_.ranks <= limits::message_head_bytes / 4)
-    with_keys.keys = keys.chunks.front().run;
-  const bool whole = with_keys.travels_whole(me_.ranks);
+std::optional<std::uint64_t> Writer::hand_in_early(const SortedKeys& keys, const commit::Receipt& receipt) {
+  seat_->update([&](commit::Writing& writing, const Standing&) {
+    writing.receipt.emplace(receipt).early = true;
+    return true;
+  });
+  if (!receipt.keys.empty()) return std::nullopt;
+  return send_keys(context_.session.links, *seat_, keys, false, stop_.get_token());
+}
+
+void Writer::hand_in(const SortedKeys& keys, const commit::Receipt& receipt,
+                     std::optional<std::uint64_t> sent_at) {
   handed_in_ = true;
   if (reuse_) reuse_->note_handed_in(keys);
   seat_->update([&](commit::Writing& writing, const Standing&) {
-    writing.receipt = whole ? with_keys : receipt;
+    writing.receipt = receipt;
     return true;
   });
   const Patience patience{context_.options.timeout, stop_.get_token()};
   const Instant began = Clock::now();
+  bool first = true;
   for (Standing standing = seat_->standing(); !standing.decided();) {
     const std::uint64_t moves = standing.moves;
-    if (!whole && !standing.home_has_keys) send_keys(context_.session.links, *seat_, keys, patience.stop);
+    // What the home has last said may be of the keys before, or from before it had these.
+    const bool there = std::exchange(first, false) ? sent_at == moves : standing.home_has_keys;
+    if (receipt.keys.empty() && !there)
+      send_keys(context_.session.links, *seat_, keys, receipt.revised, patience.stop);
     standing = seat_->wait([&](const Standing& now) { return now.decided() || now.moves != moves; }, patience,
                            key_resend, began);
   }

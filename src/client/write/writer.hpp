@@ -83,7 +83,9 @@ class Writer {
   void run();
   void write(SegmentWriter& segments, std::shared_ptr<void> reading);
   void await_room(std::uint64_t wanted, std::uint64_t stored);
-  void hand_in(const SortedKeys& keys, const commit::Receipt& receipt);
+  /// Returns the `sent_at` for hand_in: Standing::moves as of the home that it has sent the keys to.
+  std::optional<std::uint64_t> hand_in_early(const SortedKeys& keys, const commit::Receipt& receipt);
+  void hand_in(const SortedKeys& keys, const commit::Receipt& receipt, std::optional<std::uint64_t> sent_at);
   Status conclude(Status trouble);
   /// Whether the committed version holds this process's blocks rather than another's for the same rank.
   Status check_authorship(const Standing& standing);

@@ -16,6 +16,41 @@ void tally(const Party& party, int change) {
   if (party.admitted) party.job->second[static_cast<std::size_t>(party.standing)] += change;
 }
 
+using Verdicts = std::vector<std::pair<PartyId, Verdict>>;
+
+// So that a ruling can still be cut into pieces of a bounded size.
+constexpr std::size_t most_others = 1024;
+
+// Whether they differ only in the room that they allow. `shared` is left as it was.
+bool alike(Verdict& shared, const Verdict& verdict) {
+  auto others = std::exchange(shared.others, {});
+  const std::uint64_t allowed = std::exchange(shared.allowed, verdict.allowed);
+  const bool same = shared == verdict;
+  shared.allowed = allowed;
+  shared.others = std::move(others);
+  return same;
+}
+
+VerdictPlace append_verdict(Verdicts& verdicts, PartyId party, const Verdict& verdict) {
+  if (!verdicts.empty() && verdicts.back().second.others.size() < most_others &&
+      alike(verdicts.back().second, verdict)) {
+    verdicts.back().second.others.emplace_back(party, verdict.allowed);
+  } else {
+    verdicts.emplace_back(party, verdict);
+  }
+  return {verdicts.size() - 1, verdicts.back().second.others.size()};
+}
+
+// Null unless that place is the party's.
+std::uint64_t* allowance_at(Verdicts& verdicts, VerdictPlace place, PartyId party) {
+  if (place.first >= verdicts.size()) return nullptr;
+  auto& [first, verdict] = verdicts[place.first];
+  if (place.second == 0) return first == party ? &verdict.allowed : nullptr;
+  if (place.second > verdict.others.size()) return nullptr;
+  auto& [other, allowed] = verdict.others[place.second - 1];
+  return other == party ? &allowed : nullptr;
+}
+
 }  // namespace
 
 bool Parties::turn_away(NodeId home, const Report& report, Millis now) {
@@ -102,14 +137,13 @@ std::size_t Parties::count(const std::string& run, const std::string& job, Stand
 
 void Parties::tell(Party& party, const Verdict& verdict) {
   if (party.told != verdict && party.standing != Standing::orphaned) {
-    auto& verdicts = roster_.ruling(party.home).verdicts;
+    Verdicts& verdicts = roster_.ruling(party.home).verdicts;
     // A change of its room replaces one that has not yet left.
-    if (!verdict.final() && party.told && party.told_at < verdicts.size() &&
-        verdicts[party.told_at].first == party.report.party) {
-      verdicts[party.told_at].second = verdict;
+    std::uint64_t* allowed = party.told ? allowance_at(verdicts, party.told_at, party.report.party) : nullptr;
+    if (allowed != nullptr && alike(verdicts[party.told_at.first].second, verdict)) {
+      *allowed = verdict.allowed;
     } else {
-      party.told_at = verdicts.size();
-      verdicts.emplace_back(party.report.party, verdict);
+      party.told_at = append_verdict(verdicts, party.report.party, verdict);
     }
     if (!verdict.final()) party.told = verdict;
   }

@@ -20,6 +20,9 @@ enum class Standing : std::uint8_t {
 /// By run and job, how many admitted parties have each standing.
 using JobCounts = std::map<std::pair<std::string, std::string>, std::array<std::size_t, 3>>;
 
+/// Which of a ruling's verdicts, and which of the parties that share it.
+using VerdictPlace = std::pair<std::uint32_t, std::uint32_t>;
+
 struct Party {
   Report report;
   NodeId home = 0;
@@ -29,7 +32,7 @@ struct Party {
   bool unread = false;  ///< Its report came before the coordinator was serving.
   TxnId txn = TxnId::none;
   JobCounts::iterator job;  ///< Once it is admitted.
-  std::size_t told_at = 0;  ///< The place of `told` in its home's ruling, until that leaves.
+  VerdictPlace told_at;     ///< The place of `told` in its home's ruling, until that leaves.
   std::optional<Verdict> told;
 };
 

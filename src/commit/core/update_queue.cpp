@@ -5,31 +5,12 @@ namespace {
 
 constexpr std::size_t piece_bytes = SendWindow::most_bytes / 4;
 
-std::size_t wire_bytes(const auto& list) { return serial::encode(list).size(); }
-
-// Encoding a large job's verdicts a second time would be a large part of the coordinator's work. Those of one
-// version and state differ only in the digits of a few numbers.
-std::size_t wire_bytes(const std::vector<std::pair<PartyId, Verdict>>& verdicts) {
-  constexpr std::size_t digits = 16;
-  std::size_t bytes = 0;
-  std::size_t each = 0;
-  const Verdict* last = nullptr;
-  for (const auto& item : verdicts) {
-    const Verdict& verdict = item.second;
-    if (last == nullptr || verdict.txn != last->txn || verdict.state != last->state || !verdict.ending.ok())
-      each = serial::encode(item).size() + digits;
-    last = &verdict;
-    bytes += each;
-  }
-  return bytes;
-}
-
 }  // namespace
 
 template <class List>
 void UpdateQueue::deal(NodeUpdate& first, List NodeUpdate::* list) {
   if ((first.*list).empty()) return;
-  const std::size_t bytes = wire_bytes(first.*list);
+  const std::size_t bytes = serial::encode(first.*list).size();
   if (&first == &waiting_.back().ruling && waiting_.back().bytes + bytes <= piece_bytes) {
     waiting_.back().bytes += bytes;
     return;

@@ -32,12 +32,22 @@ struct Holding {
   auto operator<=>(const Holding&) const = default;
 };
 
+/// A rank's keys are known before its last shards are synced, and the index is built meanwhile. So it may
+/// first hand in an `early` receipt, and then the same with what has happened since.
 struct Receipt {
+  /// Of keys that come in the receipt.
+  static constexpr std::size_t most_key_bytes = 4 * KiB;
+
   Totals totals;
   std::uint64_t index_entries = 0;
   /// Unless it `travels_whole`, these stay at its home, and reach the coordinator with the index.
   std::vector<Holding> holdings;
-  std::string keys;  ///< All its index entries as one chunk, or nothing.
+  std::string keys;                 ///< All its index entries as one chunk, or nothing.
+  std::uint64_t raw_key_bytes = 0;  ///< Of those.
+  bool early = false;               ///< The rank has not finished, and the totals are not final.
+  bool revised = false;             ///< A segment has moved since the early one, so the keys are others.
+  std::vector<Holding>
+      last_holdings;  ///< Of the segments that the early one lacked. They go to the coordinator.
 
   /// Whether it has its keys, and is small enough for the coordinator to hold those of all `ranks`.
   bool travels_whole(std::uint32_t ranks) const {
@@ -45,7 +55,9 @@ struct Receipt {
     for (const Holding& holding : holdings)
       bytes +=
           sizeof(Holding) + std::span(holding.holders).size_bytes() + std::span(holding.stripes).size_bytes();
-    return !keys.empty() && bytes <= 4 * KiB && bytes * ranks <= 256 * KiB;
+    // Those of all ranks may end up in the order for one range, uncompressed, and erased prefixes twice.
+    return !keys.empty() && bytes <= most_key_bytes && bytes * ranks <= 256 * KiB &&
+           raw_key_bytes * ranks <= limits::message_head_bytes / 4;
   }
 };
 
@@ -63,7 +75,9 @@ struct Writing {
   bool held = false;           ///< It waits for nodes that are down or full.
   std::optional<Receipt> receipt;
   std::optional<Status> abort;
-  bool queued = false;       ///< Its shards wait for their turn at nodes that answer.
+  bool queued = false;  ///< Its shards wait for their turn at nodes that answer.
+
+  bool finished() const { return receipt && !receipt->early; }
   std::uint64_t stored = 0;  ///< The lengths of its segments so far.
 };
 
@@ -113,10 +127,13 @@ struct Report {
   std::optional<Purpose> purpose;
   std::optional<Source> source;  ///< What a writer's Store has last opened.
 
-  /// Takes a home's date, if it needs one and its own is getting old. Returns whether it did.
+  /// Whether it needs a date, and its own is getting old beside a home's.
+  bool needs(const Date& heard) const {
+    return !admitted && (heard.term != date.term || heard.clock - date.clock >= timing::report_life / 3);
+  }
+  /// Takes that one if so. Returns whether it did.
   bool renew(const Date& heard) {
-    if (admitted || (heard.term == date.term && heard.clock - date.clock < timing::report_life / 3))
-      return false;
+    if (!needs(heard)) return false;
     date = heard;
     return true;
   }
@@ -135,6 +152,8 @@ struct Verdict {
   std::optional<HighWater> high_water;  ///< Once the version has committed.
   TxnId lender = TxnId::none;           ///< The version whose bytes the rank may refer to.
   bool drain_lags = false;
+  /// On its way to a home: the further parties there that get the same, each with its own `allowed`.
+  std::vector<std::pair<PartyId, std::uint64_t>> others;
 
   bool final() const { return state != State::open; }
   bool refusal() const { return final() && txn == TxnId::none; }
@@ -165,6 +184,7 @@ struct VerdictNotice {
 struct KeySource {
   NodeId home = 0;
   std::vector<PartyId> writers;
+  std::set<PartyId> revised;  ///< Those of them whose keys must be the revised ones, and no others.
 };
 
 struct BuildTask {

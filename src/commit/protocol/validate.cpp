@@ -56,8 +56,8 @@ void check_key(std::string_view key) { check_name("key", key, limits::key_bytes)
 
 void check_array_name(std::string_view array) { check_name("array name", array, limits::array_name_bytes); }
 
-void check_receipt(const Receipt& receipt) {
-  for (const Holding& holding : receipt.holdings) {
+void check_holdings(const std::vector<Holding>& holdings) {
+  for (const Holding& holding : holdings) {
     if (holding.placement.shards() <= limits::parity_shards)
       fail(Errc::invalid, "a receipt names a segment with no data shard");
     for (const Holder& holder : holding.holders) {

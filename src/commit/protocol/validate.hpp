@@ -15,6 +15,6 @@ void check_key(std::string_view key);
 void check_array_name(std::string_view array);
 void check_report(const Report& report);
 void check_meet(const query::Meet& query);
-void check_receipt(const Receipt& receipt);
+void check_holdings(const std::vector<Holding>& holdings);
 
 }  // namespace cairn::commit

@@ -17,17 +17,19 @@ BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
     task.base = base.root;
     task.base_entries = base.totals.blocks + base.totals.bytes / limits::segment_bytes;
   }
-  std::map<NodeId, std::vector<PartyId>> homes;
+  std::map<NodeId, KeySource> homes;
   for (const auto& [number, rank] : version.ranks.by_arrival()) {
     if (rank.receipt.keys.empty()) {
-      homes[*rank.finished_at].push_back(rank.party);
+      KeySource& source = homes.try_emplace(*rank.keys_at, *rank.keys_at).first->second;
+      source.writers.push_back(rank.party);
+      if (rank.receipt.revised) source.revised.insert(rank.party);
     } else {
       task.keys.push_back(rank.receipt.keys);
       std::ranges::copy(rank.receipt.holdings, std::back_inserter(task.holdings));
     }
     task.entries += rank.receipt.index_entries;
   }
-  for (auto& [home, writers] : homes) task.sources.push_back({home, std::move(writers)});
+  for (auto& [home, source] : homes) task.sources.push_back(std::move(source));
   return task;
 }
 
@@ -38,12 +40,37 @@ void take_index(OpenVersion& version, const TaskResult& built) {
   version.record.attributes = version.options.attributes;
   version.record.step = version.options.step;
   version.record.time = version.options.time;
-  version.holdings = built.holdings;
+  version.last_holdings.add(built.holdings);
+  version.holdings = std::exchange(version.last_holdings, {}).joined();
   for (const auto& [number, rank] : version.ranks.by_arrival()) version.record.totals += rank.receipt.totals;
+}
+
+// There is one such try, which waits for nothing. If it fails, the index is built when all have finished.
+void build_index_early(CoordinatorState& state, const OpenVersions& versions, OpenVersion& version) {
+  if (version.build && version.build->result()) {
+    const Status& status = version.build->result()->status;
+    version.built_early = status.ok();
+    if (!status.ok() && status.code != Errc::invalid) version.build.reset();
+  }
+  if (!version.ranks.all_have_keys() || version.ranks.any_held() || version.build_nonces == 0 ||
+      std::exchange(version.tried_early, true))
+    return;
+  if (!take_index_room(state, versions, version)) {
+    version.index_wanted = 0;
+    return;
+  }
+  version.build = state.tasks.start(plan_build(state.ledger, version), state.settings.self);
+  if (version.build) version.build_nonces = 0;
 }
 
 // Returns why the version must be aborted, if it must.
 Status build_index(CoordinatorState& state, const OpenVersions& versions, OpenVersion& version) {
+  // Its pages may be beyond repair by now, although the ranks' data is not.
+  const auto unsafe = [&](const Holding& holding) { return spare_shards(state.roster, holding) < 1; };
+  if (std::exchange(version.built_early, false) && version.build &&
+      std::ranges::any_of(version.build->result()->holdings, unsafe))
+    version.build.reset();
+  version.tried_early = true;
   if (version.build && version.build->result()) {
     const TaskResult built = *version.build->result();
     version.build.reset();
@@ -207,8 +234,12 @@ bool crowded(const NodeSessions& roster, const Holding& holding) {
 
 std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const RepairPlan& repair) {
   std::map<std::pair<std::string_view, VersionId>, TxnId> finished;
-  for (const auto& [txn, version] : versions.all()) {
-    if (version.finished()) finished[{state.ledger.at(txn).run, version.record.version}] = txn;
+  for (auto& [txn, version] : versions.all()) {
+    if (version.finished()) {
+      finished[{state.ledger.at(txn).run, version.record.version}] = txn;
+    } else {
+      build_index_early(state, versions, version);
+    }
   }
   std::vector<TxnId> in_order;
   in_order.reserve(finished.size());

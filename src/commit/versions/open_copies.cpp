@@ -47,7 +47,7 @@ Waited OpenCopies::waited(const OpenVersion& version) const {
   Waited all{state_.settings.term};
   if (ranks.admitted_count() < version.record.ranks) all.for_absent = earlier.for_absent + ranks.clock();
   for (const auto& [number, rank] : ranks.by_arrival()) {
-    if (rank.finished_at || rank.queued) continue;
+    if (rank.finished || rank.queued) continue;
     const bool same = number == earlier.rank && rank.progress == earlier.progress;
     const Millis idle = ranks.clock() - ranks.progressed(rank) + (same ? earlier.for_stalled : 0ms);
     if (idle > all.for_stalled) all = {all.term, all.for_absent, idle, number, rank.progress};

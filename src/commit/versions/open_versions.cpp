@@ -8,6 +8,7 @@
 #include "commit/ledger/parent_choice.hpp"
 #include "commit/protocol/nonces.hpp"
 #include "commit/protocol/timing.hpp"
+#include "commit/protocol/validate.hpp"
 #include "commit/versions/tickets.hpp"
 
 namespace cairn::commit {
@@ -68,6 +69,14 @@ void take_source(Ledger& ledger, OpenVersion& version, const Report& report) {
   version.record.parent = record.parent;
   version.record.fork = record.fork;
   ledger.save(record);
+}
+
+std::optional<Status> take_last_holdings(OpenVersion& version, const Receipt& receipt) {
+  if (receipt.last_holdings.empty()) return std::nullopt;
+  if (const auto checked = attempt([&] { check_holdings(receipt.last_holdings); }); !checked.ok())
+    return checked.failure();
+  version.last_holdings.add(receipt.last_holdings);
+  return std::nullopt;
 }
 
 std::optional<Status> check_same_communicator(OpenVersion& version, const Report& report) {
@@ -198,6 +207,8 @@ void OpenVersions::update(Party& party, TxnId txn) {
   }
   if (!ending && holder == nullptr) ending = check_same_try(state_.ledger, version, report);
   if (!ending && holder == nullptr) ending = check_same_communicator(version, report);
+  const bool finishes = writing.finished() && (holder == nullptr || !holder->finished);
+  if (!ending && finishes) ending = take_last_holdings(version, *writing.receipt);
   version.callers.insert(report.caller);
   // A home may pass on what it had taken in before.
   if (const auto grant = state_.ledger.grants().find(report.caller);
@@ -224,6 +235,8 @@ void OpenVersions::update(Party& party, TxnId txn) {
   const Millis deadline = version.options.deadline;
   if (version.ranks.arrived() == 0 || writing.rank == 0) version.options = writing.options;
   // A build goes on if the rank has only moved, since its former home keeps the keys for a while.
+  if (holder != nullptr && writing.receipt && writing.receipt->revised != holder->receipt.revised)
+    version.build.reset();
   version.ranks.update(report, party.home);
   if (!state_.ledger.quotas().empty()) note_stored(version, writing);
   if (version.watched) note_times(version, report, state_.wall);
@@ -317,9 +330,9 @@ void OpenVersions::tell_room(const OpenVersion& version, std::uint32_t number) {
   const RankSet::Rank& rank = *version.ranks.find(number);
   Party* party = state_.parties.find(rank.party);
   // A rank that has finished needs no word that its slack is gone.
-  if (party == nullptr || (rank.finished_at && party->told && party->told->allowed >= rank.room)) return;
+  if (party == nullptr || (rank.finished && party->told && party->told->allowed >= rank.room)) return;
   // A rank that waits gets no slack, or it would pass those before it in the line.
-  const std::uint64_t slack = rank.wanted > rank.room || rank.finished_at ? 0 : version.slack;
+  const std::uint64_t slack = rank.wanted > rank.room || rank.finished ? 0 : version.slack;
   state_.parties.tell(
       *party, {.txn = version.record.txn,
                .term = state_.settings.term,

@@ -60,6 +60,9 @@ struct OpenVersion {
 
   TaskScheduler::Handle build;
   Millis build_at{0};
+  bool tried_early = false;  ///< To build its index before all ranks had finished.
+  bool built_early = false;  ///< The build was done before they had.
+  HoldingSet last_holdings;  ///< See Receipt.
   std::vector<Holding> holdings;
   std::uint64_t damages = 0;  ///< The roster's count, as of which the holdings are true.
   std::optional<Spread> repair;

@@ -78,20 +78,29 @@ void RankSet::update(const Report& report, NodeId home) {
     unfinish(writing.rank);
     return;
   }
-  if (!rank.finished_at) ++finished_;
+  const Receipt& given = *writing.receipt;
+  if (rank.finished && given.early) unfinish(writing.rank);
+  if (!std::exchange(rank.keys_at, home)) ++with_keys_;
+  rank.receipt = {.totals = given.totals,
+                  .index_entries = given.index_entries,
+                  .holdings = given.holdings,
+                  .keys = given.keys,
+                  .revised = given.revised};
+  if (given.early) return;
+  if (!std::exchange(rank.finished, true)) ++finished_;
   if (std::exchange(rank.has_read, false)) --have_read_;
-  rank.receipt = *writing.receipt;
-  rank.finished_at = home;
 }
 
 void RankSet::note_read(std::uint32_t number) {
-  if (find(number) != nullptr && !at(number).finished_at && !std::exchange(at(number).has_read, true))
+  if (find(number) != nullptr && !at(number).finished && !std::exchange(at(number).has_read, true))
     ++have_read_;
 }
 
 bool RankSet::unfinish(std::uint32_t number) {
   Rank& rank = at(number);
-  if (!std::exchange(rank.finished_at, std::nullopt)) return false;
+  if (!std::exchange(rank.keys_at, std::nullopt)) return false;
+  --with_keys_;
+  if (!std::exchange(rank.finished, false)) return true;
   --finished_;
   rank.progressed = clock_;
   return true;
@@ -164,8 +173,8 @@ std::string RankSet::overdue(Millis limit) const {
   RankBits arrived;
   for (const auto& [number, rank] : present()) {
     arrived.insert(number);
-    if (!rank.finished_at) all_progressed_ = std::min(all_progressed_, progressed(rank));
-    if (rank.finished_at || clock_ - progressed(rank) < limit) continue;
+    if (!rank.finished) all_progressed_ = std::min(all_progressed_, progressed(rank));
+    if (rank.finished || clock_ - progressed(rank) < limit) continue;
     append(stalled, number);
     if (hosts.size() < most_ranks_named) hosts.insert(quote(rank.host));
   }

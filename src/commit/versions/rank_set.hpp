@@ -24,8 +24,9 @@ class RankSet {
     std::uint64_t room = 0;  ///< Used or granted.
     std::uint64_t wanted = 0;
     bool held = false;
-    std::optional<NodeId> finished_at;  ///< The home that holds its keys.
-    Receipt receipt;
+    bool finished = false;
+    std::optional<NodeId> keys_at;  ///< The home that holds them.
+    Receipt receipt;                ///< The last that it has handed in, without its last holdings.
     bool queued = false;
     bool has_read = false;  ///< And has not finished. See query::HasRead.
   };
@@ -51,14 +52,15 @@ class RankSet {
   void fetch(std::uint32_t rank) const { fetch_memory(find(rank)); }
   /// Takes in a report of a rank that no other party holds.
   void update(const Report& report, NodeId home);
-  /// The home that held the rank's keys is out of touch. Returns whether it had finished.
+  /// The home that held the rank's keys is out of touch. Returns whether it had handed them in.
   bool unfinish(std::uint32_t rank);
+  bool all_have_keys() const { return with_keys_ == size_; }
   bool all_finished() const { return finished_ == size_; }
   /// It has no effect on a rank that is absent or has finished.
   void note_read(std::uint32_t rank);
   bool all_have_read() const { return have_read_ + finished_ == size_; }
   /// Whether the rank has nothing to do until others get further.
-  bool rests(const Rank& rank) const { return rank.finished_at || (rank.has_read && !all_have_read()); }
+  bool rests(const Rank& rank) const { return rank.finished || (rank.has_read && !all_have_read()); }
   std::uint32_t resting() const { return finished_ + (all_have_read() ? 0 : have_read_); }
 
   /// An earlier coordinator admitted these ranks.
@@ -111,6 +113,7 @@ class RankSet {
   std::uint32_t admitted_count_ = 0;
   std::vector<std::uint32_t> newcomers_;
   std::set<std::uint32_t> wanting_;
+  std::uint32_t with_keys_ = 0;
   std::uint32_t finished_ = 0;
   std::uint32_t have_read_ = 0;
   std::uint32_t held_ = 0;

@@ -183,7 +183,7 @@ void Authorizer::turn_away(const Arrival& arrival, const Status& why) const {
     notice.in_touch = true;
     notice.verdict = {report.writing ? report.writing->txn : TxnId::none, State::aborted, why};
     // An earlier copy of its receipt may have got through.
-    if (report.writing && report.writing->receipt)
+    if (report.writing && report.writing->finished())
       notice.verdict = {report.writing->txn, State::lost, {Errc::outcome_unknown, why.message}};
   }
   arrival.peer->notify(net::pack(notice));

@@ -46,8 +46,8 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
   router.on_notice<protocol::Announce>(
       [this](const protocol::Announce& announce, const auto&) { follow(announce); });
   serve_on<protocol::PutKeys>(shelving_, router, [this](const protocol::PutKeys& keys) {
-    shelf_.put(keys);
-    feed([&] { relay_.keys_arrived(keys.party, shelf_.has_all(keys.party)); });
+    if (!shelf_.put(keys)) return Done{};
+    feed([&] { relay_.keys_arrived(keys.party, shelf_.has_all(keys.party), keys.revised); });
     return Done{};
   });
 }
@@ -84,9 +84,12 @@ RelayHost::Contact RelayHost::contact() const {
           relay_.was_served()};
 }
 
-std::vector<commit::Holding> RelayHost::holdings_of(const std::vector<commit::PartyId>& writers) const {
+std::vector<commit::Holding> RelayHost::open_receipts(const protocol::MergeKeys& request) const {
   const std::lock_guard lock(mutex_);
-  return relay_.holdings_of(writers);
+  commit::Relay::Receipts receipts = relay_.receipts_of(request.writers, request.revised);
+  for (auto& [party, chunk] : receipts.keys)
+    shelf_.keep(party, std::move(chunk), request.revised.contains(party));
+  return std::move(receipts.holdings);
 }
 
 // A process that is short of CPU may keep its heartbeats waiting for long, while its other threads get on.

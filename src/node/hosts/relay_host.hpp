@@ -38,7 +38,8 @@ class RelayHost {
   /// Writers whose connection was `expelled` have not hung up, so they keep their leases.
   void disconnected(std::uint64_t peer, bool expelled);
   Contact contact() const;
-  std::vector<commit::Holding> holdings_of(const std::vector<commit::PartyId>& writers) const;
+  /// Adds the keys that are in the writers' receipts to the spool, and joins the receipts' holdings.
+  std::vector<commit::Holding> open_receipts(const protocol::MergeKeys& request) const;
 
  private:
   template <class Event>

@@ -41,7 +41,7 @@ struct Top {
 };
 
 /// Writes the tables that sum up the ranges, which sort after all other entries, and the pages above them
-/// all.
+/// all. They share a leaf with the last entries of a lone range, so a small index is one page.
 Top join_ranges(const commit::BuildTask& task, const std::vector<BuiltRange>& parts,
                 client::SegmentReader& reader, PageWriter& pages) {
   BuiltRange all;
@@ -56,7 +56,7 @@ Top join_ranges(const commit::BuildTask& task, const std::vector<BuiltRange>& pa
   if (all.entries != task.entries) {
     fail(Errc::corrupt, "the writers listed {} index entries, but {} were merged", task.entries, all.entries);
   }
-  format::IndexBuilder tables(pages.sink(), pages.batch_sink());
+  format::IndexBuilder& tables = pages.builder();
   add_borrowed_table(all.borrowed, reader, tables);
   auto suspects =
       write_array_table(all.arrays, task.txn, std::bind_front(&format::IndexBuilder::add, &tables));
@@ -67,11 +67,12 @@ Top join_ranges(const commit::BuildTask& task, const std::vector<BuiltRange>& pa
 
 }  // namespace
 
-Indexer::Indexer(Resources& node, KeySpool& shelf, HoldingsOf holdings_of, net::Router& router)
-    : node_(node), holdings_of_(std::move(holdings_of)) {
+Indexer::Indexer(Resources& node, KeySpool& shelf, OpenReceipts open_receipts, net::Router& router)
+    : node_(node), open_receipts_(std::move(open_receipts)) {
   serve_on<MergeKeys>(ranges_, router, [this, &shelf](const MergeKeys& request) {
+    std::vector<commit::Holding> holdings = open_receipts_(request);
     MergedKeys merged = shelf.merge(request, node_.stop());
-    merged.holdings = holdings_of_(request.writers);
+    merged.holdings = std::move(holdings);
     if (request.stride > 0) return merged;
     if (KeyPage page = shelf.fetch({.list = merged.list, .bytes = short_list_bytes}); !page.next)
       merged.run = std::move(page.run);
@@ -83,6 +84,7 @@ Indexer::Indexer(Resources& node, KeySpool& shelf, HoldingsOf holdings_of, net::
     node_.session.await_map(range.map, {patience, node_.stop()});
     PageWriter pages(node_, memory_, range.txn, range.pages_nonce, node_.stop());
     BuiltRange built = merge_range(node_, memory_, range, pages, node_.stop());
+    built.links = pages.builder().finish();
     node_.links()
         .channel(range.leader, Lane::small)
         ->notify(net::pack(RangeMerged{range.txn, range.pages_nonce, built}));

@@ -9,10 +9,10 @@ namespace cairn::node {
 
 class Indexer {
  public:
-  /// See Relay::holdings_of.
-  using HoldingsOf = std::function<std::vector<commit::Holding>(const std::vector<commit::PartyId>&)>;
+  /// See RelayHost::open_receipts.
+  using OpenReceipts = std::function<std::vector<commit::Holding>(const protocol::MergeKeys&)>;
 
-  Indexer(Resources& node, KeySpool& shelf, HoldingsOf holdings_of, net::Router& router);
+  Indexer(Resources& node, KeySpool& shelf, OpenReceipts open_receipts, net::Router& router);
 
   /// Throws Invalid, naming the ranks, if two wrote one key, or boxes overlap or are not alike.
   commit::TaskResult build(const commit::BuildTask& task, const std::stop_token& stop);
@@ -37,7 +37,7 @@ class Indexer {
   void check_boxes(TxnId txn, const format::FrameRef& root, std::vector<format::Suspects> suspects);
 
   Resources& node_;
-  const HoldingsOf holdings_of_;
+  const OpenReceipts open_receipts_;
   client::MemoryPool memory_{node_.memory.index_pages};
   std::mutex mutex_;
   std::map<std::pair<TxnId, std::uint32_t>, std::weak_ptr<Order>> orders_;  ///< By their pages' nonces.

@@ -18,16 +18,39 @@ constexpr std::size_t most_sample_bytes = 4 * MiB;
 // After a failed read, keys stay in memory for this long.
 constexpr Millis distrust = 60s;
 
-// Keeps every other sample, and returns the bytes of those.
-std::size_t halve(std::vector<std::string>& samples) {
-  std::size_t bytes = 0;
-  for (std::size_t kept = 0; kept < samples.size() / 2; ++kept) {
-    samples[kept] = std::move(samples[2 * kept + 1]);
-    bytes += samples[kept].size();
+/// Picks about every `stride`th key.
+class Sampler {
+ public:
+  // Homes' lists have the same shape, so a fixed stride would hit the same places in each.
+  Sampler(std::uint64_t stride, std::vector<std::string>& samples)
+      : below_(stride == 0 ? 0 : UINT64_MAX / stride), samples_(samples) {}
+
+  /// The key stands for that many entries.
+  void add(std::string_view key, std::uint32_t entries) {
+    for (; entries > 0; --entries) {
+      if (mix(++counter_) >= below_) continue;
+      bytes_ += samples_.emplace_back(key).size();
+      if (bytes_ > most_sample_bytes) halve();
+    }
   }
-  samples.resize(samples.size() / 2);
-  return bytes;
-}
+
+ private:
+  // Fewer samples only make the ranges less even.
+  void halve() {
+    bytes_ = 0;
+    for (std::size_t kept = 0; kept < samples_.size() / 2; ++kept) {
+      samples_[kept] = std::move(samples_[2 * kept + 1]);
+      bytes_ += samples_[kept].size();
+    }
+    samples_.resize(samples_.size() / 2);
+    below_ /= 2;
+  }
+
+  std::uint64_t below_;
+  std::vector<std::string>& samples_;
+  std::uint64_t counter_ = random_u64();
+  std::size_t bytes_ = 0;
+};
 
 }  // namespace
 
@@ -37,16 +60,21 @@ class KeySpool::List {
   explicit List(KeySpool& shelf) : shelf_(shelf) {}
   ~List() { shelf_.used_bytes_ -= kept_bytes_; }
 
-  void add(protocol::KeyChunk given) {
+  void add(protocol::KeyChunk given, bool may_spill = true) {
     Chunk& chunk = chunks_.emplace_back(Chunk{std::move(given.first_key), file_bytes_, given.run.size()});
-    if (shelf_.used_bytes_ + chunk.length > shelf_.memory_bytes_ && spill(given.run)) return;
+    chunk.entries = std::min<std::size_t>(given.entries, client::key_chunk_bytes);
+    if (may_spill && shelf_.used_bytes_ + chunk.length > shelf_.memory_bytes_ && spill(given.run)) return;
     kept_bytes_ += chunk.length;
     shelf_.used_bytes_ += chunk.length;
     chunk.kept = std::move(given.run);
   }
 
   std::size_t size() const { return chunks_.size(); }
-  bool doubted() const { return file_bytes_ > 0 && shelf_.read_failed_.load() >= began_; }
+  bool has_file() const { return file_bytes_ > 0; }
+  void sample(Sampler& sampler) const {
+    for (const Chunk& chunk : chunks_) sampler.add(chunk.first_key, chunk.entries);
+  }
+  bool doubted() const { return has_file() && shelf_.read_failed_.load() >= began_; }
 
   /// The first chunk that can have `key` or a higher one.
   std::size_t seek(std::string_view key) const {
@@ -75,6 +103,7 @@ class KeySpool::List {
     std::uint64_t offset = 0;  ///< In the file, unless it is kept.
     std::size_t length = 0;
     std::string kept;
+    std::uint32_t entries = 0;
   };
 
   // A node whose disk is full or has failed is still a home, so its writers' keys then exceed the budget.
@@ -98,7 +127,7 @@ class KeySpool::List {
   std::vector<Chunk> chunks_;
   std::size_t kept_bytes_ = 0;
   Descriptor file_;
-  std::uint64_t file_bytes_ = 0;
+  std::atomic<std::uint64_t> file_bytes_ = 0;
   bool refused_ = false;
 };
 
@@ -127,15 +156,20 @@ class KeySpool::ListCursor : public format::Cursor {
   std::unique_ptr<format::Cursor> run_;
 };
 
-void KeySpool::put(protocol::PutKeys message) {
+bool KeySpool::put(protocol::PutKeys message) {
   std::unique_lock lock(mutex_);
+  if (const auto other = writers_.find(message.party);
+      other != writers_.end() && other->second.revised != message.revised) {
+    if (!message.revised) return false;
+    discard(std::move(writers_.extract(other).mapped().list));
+  }
   if (message.first_chunk == 0 && !writers_.contains(message.party))
-    writers_[message.party].list = std::make_shared<List>(*this);
+    writers_[message.party] = {.list = std::make_shared<List>(*this), .revised = message.revised};
   const auto known = writers_.find(message.party);
   std::shared_ptr<List> list;
   if (known != writers_.end()) {
     Writer& writer = known->second;
-    if (writer.whole && !writer.list->doubted()) return;
+    if (writer.whole && !writer.list->doubted()) return true;
     if (writer.whole && !writer.again) writer.again = std::make_shared<List>(*this);
     list = writer.whole ? writer.again : writer.list;
   }
@@ -149,10 +183,18 @@ void KeySpool::put(protocol::PutKeys message) {
 
   lock.lock();
   const auto still = writers_.find(message.party);
-  if (still == writers_.end() || list->size() != message.total_chunks) return;
+  if (still == writers_.end() || list->size() != message.total_chunks) return true;
   Writer& writer = still->second;
   if (list == writer.again) discard(std::exchange(writer.list, std::move(writer.again)));
   if (list == writer.list) writer.whole = true;
+  return true;
+}
+
+void KeySpool::keep(commit::PartyId writer, std::string chunk, bool revised) {
+  auto list = std::make_shared<List>(*this);
+  list->add({.run = std::move(chunk)}, false);
+  const std::lock_guard lock(mutex_);
+  discard(std::exchange(writers_[writer], {std::move(list), true, revised}).list);
 }
 
 bool KeySpool::wants_again(commit::PartyId writer) const {
@@ -176,7 +218,7 @@ void KeySpool::forget(commit::PartyId writer) {
 void KeySpool::drop_merged_with(commit::PartyId writer) {
   for (auto entry = merged_.begin(); entry != merged_.end();) {
     if (std::ranges::binary_search(entry->second.writers, writer)) {
-      discard(std::move(entry->second.list));
+      for (auto& list : entry->second.lists) discard(std::move(list));
       entry = merged_.erase(entry);
     } else {
       ++entry;
@@ -185,16 +227,23 @@ void KeySpool::drop_merged_with(commit::PartyId writer) {
 }
 
 // Closing a large file takes a while.
-void KeySpool::discard(std::shared_ptr<List> list) {
+void KeySpool::discard(std::shared_ptr<const List> list) {
+  if (!list || !list->has_file()) return;
   closing_.run([list = std::move(list)]() mutable { list.reset(); });
 }
 
-std::vector<std::shared_ptr<const KeySpool::List>> KeySpool::lists_of(
-    const std::vector<commit::PartyId>& writers) const {
-  std::vector<std::shared_ptr<const List>> lists;
-  for (const commit::PartyId writer : writers) {
+std::unique_ptr<format::Cursor> KeySpool::entries_of(const Lists& lists, std::string_view from) {
+  std::vector<std::unique_ptr<format::Cursor>> inputs;
+  for (const auto& list : lists) inputs.push_back(std::make_unique<ListCursor>(list, from));
+  return format::merge(std::move(inputs));
+}
+
+KeySpool::Lists KeySpool::lists_of(const protocol::MergeKeys& request) const {
+  Lists lists;
+  for (const commit::PartyId writer : request.writers) {
     const auto found = writers_.find(writer);
-    if (found == writers_.end() || !found->second.whole)
+    if (found == writers_.end() || !found->second.whole ||
+        found->second.revised != request.revised.contains(writer))
       fail(Errc::unavailable, "a writer's keys are no longer at its home");
     lists.push_back(found->second.list);
   }
@@ -203,37 +252,39 @@ std::vector<std::shared_ptr<const KeySpool::List>> KeySpool::lists_of(
 
 protocol::MergedKeys KeySpool::merge(const protocol::MergeKeys& request, const std::stop_token& stop) {
   if (request.writers.empty()) fail(Errc::invalid, "there are no writers whose keys could be merged");
-  std::vector<std::unique_ptr<format::Cursor>> inputs;
   std::unique_lock lock(mutex_);
-  for (auto& list : lists_of(request.writers))
-    inputs.push_back(std::make_unique<ListCursor>(list, std::string_view()));
+  Merged merged{request.writers, lists_of(request)};
   lock.unlock();
 
-  Merged merged{request.writers, std::make_shared<List>(*this)};
   std::ranges::sort(merged.writers);
   protocol::MergedKeys reply{random_u64()};
-  client::ChunkWriter chunks([&](protocol::KeyChunk chunk) {
-    check_stop(stop);
-    merged.list->add(std::move(chunk));
-  });
-  // Homes' lists have the same shape, so a fixed stride would hit the same places in each.
-  std::uint64_t sampled_below = request.stride == 0 ? 0 : UINT64_MAX / request.stride;
-  std::uint64_t counter = reply.list;
-  std::size_t sample_bytes = 0;
-  for (const auto entries = format::merge(std::move(inputs)); entries->next();) {
-    chunks.add(entries->key(), entries->value());
-    if (mix(++counter) >= sampled_below) continue;
-    sample_bytes += reply.samples.emplace_back(entries->key()).size();
-    if (sample_bytes <= most_sample_bytes) continue;
-    // Fewer samples only make the ranges less even.
-    sample_bytes = halve(reply.samples);
-    sampled_below /= 2;
+  Sampler sampler(request.stride, reply.samples);
+  std::uint64_t all_chunks = 0;
+  for (const auto& list : merged.lists) all_chunks += list->size();
+  // A fetch unpacks about one chunk of each list in vain. Where that is little, merging them first would only
+  // be one more pass, on one thread.
+  const std::uint64_t chunks_per_fetch =
+      std::min(all_chunks / std::max<std::uint64_t>(request.ranges, 1),
+               std::min(request.page_bytes, largest_page_bytes) / client::key_chunk_bytes);
+  if (chunks_per_fetch >= 2 * merged.lists.size()) {
+    for (const auto& list : merged.lists) list->sample(sampler);
+  } else {
+    const auto list = std::make_shared<List>(*this);
+    client::ChunkWriter chunks([&](protocol::KeyChunk chunk) {
+      check_stop(stop);
+      list->add(std::move(chunk));
+    });
+    for (const auto entries = entries_of(merged.lists, {}); entries->next();) {
+      chunks.add(entries->key(), entries->value());
+      sampler.add(entries->key(), 1);
+    }
+    chunks.finish();
+    merged.lists = {list};
   }
-  chunks.finish();
 
   lock.lock();
   // Nothing would end the list if its writers were forgotten meanwhile. It replaces an earlier try's.
-  lists_of(request.writers);
+  lists_of(request);
   for (const commit::PartyId writer : request.writers) drop_merged_with(writer);
   merged_[reply.list] = std::move(merged);
   return reply;
@@ -243,8 +294,9 @@ protocol::KeyPage KeySpool::fetch(const protocol::FetchKeys& request) const {
   std::unique_lock lock(mutex_);
   const auto found = merged_.find(request.list);
   if (found == merged_.end()) fail(Errc::unavailable, "the merged keys are no longer at their home");
-  ListCursor entries(found->second.list, request.from);
+  const auto cursor = entries_of(found->second.lists, request.from);
   lock.unlock();
+  format::Cursor& entries = *cursor;
 
   // A page ends only between different keys, so that a key which two ranks wrote comes twice.
   format::RunBuilder run;

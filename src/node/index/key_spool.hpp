@@ -17,7 +17,10 @@ class KeySpool {
   KeySpool(std::filesystem::path folder, std::size_t memory_bytes)
       : folder_(std::move(folder)), memory_bytes_(memory_bytes) {}
 
-  void put(protocol::PutKeys message);
+  /// False if the writer has revised these keys since.
+  bool put(protocol::PutKeys message);
+  /// For a writer whose keys are one short chunk. It stays in memory.
+  void keep(commit::PartyId writer, std::string chunk, bool revised);
   /// These two never wait for the disk. Forgetting a writer also ends the merged lists that it is part of.
   bool has_all(commit::PartyId writer) const;
   void forget(commit::PartyId writer);
@@ -31,20 +34,24 @@ class KeySpool {
  private:
   class List;
   class ListCursor;
+  using Lists = std::vector<std::shared_ptr<const List>>;
   struct Writer {
     std::shared_ptr<List> list;  ///< It does not change once it is whole.
     bool whole = false;
+    bool revised = false;
     std::shared_ptr<List> again;  ///< Takes its place once it is whole.
   };
   struct Merged {
     std::vector<commit::PartyId> writers;  ///< Sorted.
-    std::shared_ptr<List> list;
+    Lists lists;                           ///< If they are several, each fetch merges its own part.
   };
 
+  static std::unique_ptr<format::Cursor> entries_of(const Lists& lists, std::string_view from);
+
   /// These need the lock.
-  std::vector<std::shared_ptr<const List>> lists_of(const std::vector<commit::PartyId>& writers) const;
+  Lists lists_of(const protocol::MergeKeys& request) const;
   void drop_merged_with(commit::PartyId writer);
-  void discard(std::shared_ptr<List> list);
+  void discard(std::shared_ptr<const List> list);
 
   const std::filesystem::path folder_;
   const std::size_t memory_bytes_;

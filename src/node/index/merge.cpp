@@ -42,8 +42,7 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
   protocol::BuiltRange built;
   PageWriter scratch(node, memory, range.txn, range.scratch_nonce, stop);
   Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());
-  format::IndexBuilder builder(pages.sink(), pages.batch_sink());
-  format::TreeBuilder trees(range.txn, std::bind_front(&format::IndexBuilder::add, &builder));
+  format::TreeBuilder trees(range.txn, std::bind_front(&format::IndexBuilder::add, &pages.builder()));
   std::string key;
   std::string value;
   while (entries.next()) {
@@ -68,7 +67,6 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
   }
   built.entries = entries.written_entries();
   built.arrays = trees.finish();
-  built.links = builder.finish();
   inheritance.finish();
   scratch.finish_scratch(built);
   return built;

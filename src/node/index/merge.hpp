@@ -9,8 +9,8 @@ namespace cairn::node {
 /// A base may have to come from a slow archive.
 constexpr Millis base_patience = 20s;
 
-/// The range's pages go to `pages`, which the caller finishes. `memory` is for scratch pages. Throws Invalid,
-/// naming the ranks, if two wrote one key, or boxes overlap or are not alike.
+/// The range's entries go to the builder of `pages`, which the caller finishes. `memory` is for scratch
+/// pages. Throws Invalid, naming the ranks, if two wrote one key, or boxes overlap or are not alike.
 protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
                                  const protocol::BuildRange& range, PageWriter& pages,
                                  const std::stop_token& stop);

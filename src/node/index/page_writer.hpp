@@ -19,6 +19,7 @@ class PageWriter {
 
   format::PageSink sink();
   format::BatchSink batch_sink() { return std::bind_front(&PageWriter::store, this); }
+  format::IndexBuilder& builder() { return builder_; }
 
   /// Waits until the pages are stored, and adds their holdings and totals to `built`.
   void finish(protocol::BuiltRange& built);
@@ -30,6 +31,7 @@ class PageWriter {
 
   client::SegmentWriter segments_;
   format::FrameEncoder encoder_;
+  format::IndexBuilder builder_{sink(), batch_sink()};
 };
 
 }  // namespace cairn::node

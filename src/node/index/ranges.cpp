@@ -16,6 +16,8 @@ using client::Lane;
 constexpr std::uint64_t entries_per_range = 8192;
 // Each home answers a call of every range, which costs it as much as this many entries cost a range.
 constexpr std::uint64_t entries_per_call = 64;
+constexpr std::uint64_t lone_entries_per_node = 512;
+constexpr std::uint64_t most_lone_entries = 65'536;
 constexpr std::uint64_t samples_per_range = 64;
 constexpr std::size_t least_page_bytes = 16 * KiB;
 constexpr std::uint64_t most_ranges = spare_nonces / 2 - 1;  // Each has two nonces, and the leader one.
@@ -53,6 +55,12 @@ class HomeCursor : public format::Cursor {
   std::unique_ptr<format::Cursor> run_;
 };
 
+// Each of a node's ranges has two pages of every home.
+std::size_t page_bytes_for(const Resources& node, std::size_t homes) {
+  return std::max(node.memory.merging_keys / (ranges_per_node * 2 * std::max<std::size_t>(homes, 1)),
+                  least_page_bytes);
+}
+
 void enclose(format::Cursor& entries, std::vector<BuildRange>& ranges) {
   const std::string prefix_kind = format::prefix_erasure_key({});
   format::RunBuilder prefixes;
@@ -72,6 +80,8 @@ void enclose(format::Cursor& entries, std::vector<BuildRange>& ranges) {
 }  // namespace
 
 std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes) {
+  // A second range costs two more round trips, each of which waits for the slowest node.
+  if (entries < std::min(nodes * lone_entries_per_node, most_lone_entries)) return 1;
   const auto quickest = static_cast<std::uint64_t>(std::sqrt(entries / entries_per_call));
   return std::clamp<std::uint64_t>(std::min(entries / entries_per_range, quickest), 1,
                                    std::min(ranges_per_node * nodes, most_ranges));
@@ -85,11 +95,13 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
   std::vector<std::future<Result<MergedKeys>>> replies;
   replies.reserve(task.sources.size());
   for (const commit::KeySource& source : task.sources) {
-    replies.push_back(node.links().start(source.home, Lane::small, MergeKeys{source.writers, stride}));
+    replies.push_back(node.links().start(source.home, Lane::small,
+                                         MergeKeys{source.writers, stride, source.revised, wanted,
+                                                   page_bytes_for(node, task.sources.size())}));
   }
   BuildRange whole{.txn = task.txn, .map = node.links().map()->stamp, .leader = node.self};
   std::vector<std::string> samples;
-  commit::check_receipt({.holdings = task.holdings});
+  commit::check_holdings(task.holdings);
   holdings.add(task.holdings);
   std::vector<std::unique_ptr<format::Cursor>> at_hand;
   std::uint64_t counted = 0;
@@ -142,10 +154,7 @@ BuildRange with_spare_nonces(BuildRange range) {
 }
 
 std::unique_ptr<format::Cursor> written_in(Resources& node, const BuildRange& range) {
-  // Each of a node's ranges has two pages of every home.
-  const std::size_t page_bytes = std::max(
-      node.memory.merging_keys / (ranges_per_node * 2 * std::max<std::size_t>(range.lists.size(), 1)),
-      least_page_bytes);
+  const std::size_t page_bytes = page_bytes_for(node, range.lists.size());
   std::vector<std::unique_ptr<format::Cursor>> homes;
   if (!range.enclosed.empty()) homes.push_back(format::read_run(range.enclosed));
   for (const auto& [home, list] : range.lists) {

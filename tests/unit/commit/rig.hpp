@@ -54,7 +54,8 @@ class Rig {
   /// A writer's report reaches its home, with its keys if it has finished, and a fresh date if it has none.
   void report(NodeId home, Report report) {
     if (report.date.term == 0) report.date = relays[home].date();
-    if (report.writing && report.writing->receipt) relays[home].keys_arrived(report.party, true);
+    if (report.writing && report.writing->receipt)
+      relays[home].keys_arrived(report.party, true, report.writing->receipt->revised);
     relays[home].receive(report.party, {report});
   }
 
@@ -163,7 +164,8 @@ class Rig {
       std::ranges::copy(build->holdings, std::back_inserter(built.holdings));
       for (const KeySource& source : build->sources) {
         if (source.home >= nodes) return TaskResult{failure(Errc::invalid, "no such node")};
-        auto holdings = attempt([&] { return relays[source.home].holdings_of(source.writers); });
+        auto holdings =
+            attempt([&] { return relays[source.home].receipts_of(source.writers, source.revised).holdings; });
         if (!holdings.ok()) return TaskResult{holdings.failure()};
         std::ranges::copy(holdings.value(), std::back_inserter(built.holdings));
       }

@@ -48,16 +48,20 @@ TEST_F(Steps, ASmallVersionWaitsForNoTimerAndItsBuildCallsNoHome) {
 }
 
 TEST_F(Steps, KeysThatAreTooManyForTheCoordinatorMustReachTheHome) {
-  hand_in(0, writer_of(1, 1, 0, 2), "a");
-  hand_in(1, writer_of(2, 1, 1, 2), std::string(8 * KiB, 'b'));
+  hand_in(0, writer_of(1, 1, 0, 3), "a");
+  hand_in(1, writer_of(2, 1, 1, 3), "");
+  const std::string many(Receipt::most_key_bytes, 'c');
+  hand_in(1, writer_of(3, 1, 2, 3), many);
   settle();
   EXPECT_TRUE(builds.empty());
+  EXPECT_EQ(relays[1].receipts_of({2, 3}, {}).keys, (std::map<PartyId, std::string>{{3, many}}));
   relays[1].keys_arrived(2, true);
   EXPECT_EQ(rounds_until(2, State::committed), 3);
   ASSERT_EQ(builds.size(), 1);
   EXPECT_EQ(builds[0].keys, std::vector<std::string>{"a"});
   ASSERT_EQ(builds[0].sources.size(), 1);
   EXPECT_EQ(builds[0].sources[0].home, 1);
+  EXPECT_EQ(builds[0].sources[0].writers.size(), 2);
 }
 
 TEST_F(Steps, AWholeReceiptsHoldersAreJudgedAlsoByTheNextCoordinator) {

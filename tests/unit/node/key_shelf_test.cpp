@@ -63,6 +63,30 @@ TEST(KeySpool, MergesTheSameEntriesWhereverTheyAreKept) {
   }
 }
 
+TEST(KeySpool, LongListsAreMergedAsTheyAreFetched) {
+  KeySpool shelf(testing::TempDir(), 0);
+  for (const commit::PartyId writer : {0, 1, 2}) shelf.put(message_of(writer));
+  const Entries expected = fetch_all(shelf, {shelf.merge({{0, 1, 2}}, {}).list, "000700", "", MiB});
+  const protocol::MergedKeys merged = shelf.merge({{0, 1, 2}, 1, {}, 1, MiB}, {});
+  EXPECT_TRUE(fetch_all(shelf, {merged.list, "000700", "", 5000}) == expected);
+  // Each chunk's first key stands for all its entries.
+  EXPECT_EQ(merged.samples.size(), fetch_all(shelf, {merged.list, "", "", MiB}).size());
+  EXPECT_LT(std::set(merged.samples.begin(), merged.samples.end()).size(), 100);
+}
+
+TEST(KeySpool, RevisedKeysReplaceTheFirstAndAreNeverTakenForThem) {
+  KeySpool shelf(testing::TempDir(), 0);
+  shelf.put(message_of(1));
+  EXPECT_THROW(shelf.merge({{1}, 0, {1}}, {}), Unavailable);
+  protocol::PutKeys revised = message_of(2);
+  revised.party = 1;
+  revised.revised = true;
+  EXPECT_TRUE(shelf.put(revised));
+  EXPECT_FALSE(shelf.put(message_of(1)));
+  EXPECT_THROW(shelf.merge({{1}}, {}), Unavailable);
+  EXPECT_TRUE(fetch_all(shelf, {shelf.merge({{1}, 0, {1}}, {}).list, "", "", MiB}) == entries_of(2));
+}
+
 TEST(KeySpool, AWriterMayStartAgainButNotSkip) {
   KeySpool shelf(testing::TempDir(), 0);
   const protocol::PutKeys all = message_of(1);
