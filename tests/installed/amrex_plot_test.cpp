@@ -140,6 +140,14 @@ TEST_F(Plot, TheMeshComesBack) {
   amrex::WriteMultiLevelPlotfile(folder, 3, amrex::GetVecOfConstPtrs(state.levels), state.mesh.components,
                                  state.mesh.geometry, 0.25, {0, 0, 0}, state.mesh.ratios);
   tracers.WritePlotFile(folder, "tracers", names.reals, names.ints);
+
+  // The same particles, on other grids than the fields'.
+  auto elsewhere = State(0, 1, 32).particles<Tracers>();
+  cairn::amr::restore_particles(run.open(1), "tracers", elsewhere);
+  auto transaction = run.begin(2, {0, 1, "job"});
+  cairn::amr::save(transaction, "state", state.levels, state.mesh);
+  cairn::amr::save_particles(transaction, "tracers", elsewhere, names);
+  transaction.commit();
 }
 
 TEST_F(Plot, ParticlesComeBackOnOtherRanksAndGrids) {
@@ -158,6 +166,16 @@ TEST_F(Plot, ParticlesComeBackOnOtherRanksAndGrids) {
     EXPECT_EQ(of_two_ranks, table_of(tracers));
   }
   EXPECT_EQ(Tracers::ParticleType::NextID(), next_id);
+}
+
+TEST_F(Plot, ParticlesComeBackWithOrWithoutTiles) {
+  Tracers::do_tiling = true;
+  Tracers::tile_size = IntVect(2);
+  tracers.Redistribute();
+  save_on_three_ranks();
+  EXPECT_EQ(restored(1), table_of(tracers));
+  Tracers::do_tiling = false;
+  EXPECT_EQ(restored(1), table_of(tracers));
 }
 
 TEST_F(Plot, ParticlesOfEitherLayoutReplaceThoseOfABase) {

@@ -10,8 +10,8 @@ from yt.frontends.boxlib.api import AMReXDataset
 import cairn.yt
 
 
-def both(dimensions: int) -> tuple[Any, Any]:
-    version = cairn.connect().run(f"amrex-{dimensions}d-TheMeshComesBack").open()
+def both(dimensions: int, number: int = 1) -> tuple[Any, Any]:
+    version = cairn.connect().run(f"amrex-{dimensions}d-TheMeshComesBack").open(number)
     return cairn.yt.load(version, "state", ["tracers"]), AMReXDataset(f"plt{dimensions}")
 
 
@@ -44,8 +44,10 @@ def test_so_are_parts_projections_and_covering_grids() -> None:
     assert_close(copy.r[field], datasets[1].r[field])
 
 
-def test_so_are_particles() -> None:
-    datasets = both(3)
+@pytest.mark.parametrize("number", [1, 2])
+def test_so_are_particles(number: int) -> None:
+    datasets = both(3, number)
+    assert_close(*(ds.r["deposit", "tracers_mass"] for ds in datasets))
     assert datasets[0].particle_type_counts == {"tracers": 3000}
     for name in ["id", "cpu", "position_x", "position_z", "mass", "age", "heat", "kind"]:
         assert_close(*(np.sort(ds.r["tracers", f"particle_{name}"]) for ds in datasets))

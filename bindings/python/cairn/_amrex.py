@@ -1,6 +1,6 @@
 """Reads what include/cairn/amrex.hpp and amrex_particles.hpp save. Every vector is padded to three axes."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass
 from functools import lru_cache
 
@@ -107,7 +107,7 @@ class Particles:
 
         has_any = any(info.name == f"{name}/ids" for info in version.arrays(f"{name}/ids"))
         self._pieces = self._array("ids").boxes() if has_any else []
-        self.count = sum(piece.count[-1] for piece in self._pieces)
+        self.counts = [piece.count[-1] for piece in self._pieces]
         ends = np.empty((len(self._pieces), 1, 1, 1, 1, self._dimensions, 2))
         if has_any:
             regions = [Box(piece.start, ends.shape[1:]) for piece in self._pieces]
@@ -115,29 +115,30 @@ class Particles:
         self._least, self._greatest = (mesh.finest_cells(_padded(ends[:, 0, 0, 0, 0, :, end], self._middle).T)
                                        for end in (0, 1))
 
-    def pieces_in(self, start: Values, stop: Values) -> list[int]:
-        """Those that may have a particle in these cells of the finest level."""
-        return list(np.flatnonzero(((self._least < stop) & (self._greatest >= start)).all(0)))
+    def pieces_in(self, start: Values, stop: Values) -> Iterator[tuple[int, Values, Values]]:
+        """Those that may have a particle in these cells of the finest level, with their first and last."""
+        for piece in np.flatnonzero(((self._least < stop) & (self._greatest >= start)).all(0)):
+            yield piece, self._least[:, piece], self._greatest[:, piece]
 
-    def _read_rows(self, piece: int, part: str, first: int, rows: int = 1) -> Values:
-        box = self._pieces[piece]
-        region = Box((*box.start[:4], first, 0), (1, 1, 1, 1, rows, box.count[-1]))
-        return self._array(part).read(region).values.reshape(rows, -1)
+    def _read_rows(self, pieces: Sequence[int], part: str, first: int, rows: int = 1) -> list[Values]:
+        regions = [Box((*self._pieces[piece].start[:4], first, 0), (1, 1, 1, 1, rows, self.counts[piece]))
+                   for piece in pieces]
+        return [region.values.ravel() for region in self._array(part).read_many(regions)]
 
     def _positions(self, piece: int) -> Values:
-        positions = np.empty((3, self._pieces[piece].count[-1]))
-        positions[:self._dimensions] = self._read_rows(piece, "reals", 0, self._dimensions)
+        positions = np.empty((3, self.counts[piece]))
+        saved, = self._read_rows([piece], "reals", 0, self._dimensions)
+        positions[:self._dimensions] = saved.reshape(self._dimensions, -1)
         positions[self._dimensions:] = self._middle[self._dimensions:, None]
         return positions
 
-    def read(self, piece: int, field: str) -> Values:
-        values: Values
+    def read(self, pieces: Sequence[int], field: str) -> list[Values]:
         if field in self._rows:
-            values = self._read_rows(piece, *self._rows[field])[0]
-        elif field in self._axes:
-            values = self.positions(piece)[self._axes.index(field)]
-        else:
-            # Below a bit that marks it as valid, AMReX packs an ID of 39 bits and a rank of 24.
-            packed = self._read_rows(piece, "ids", 0)[0].view(np.int64)
-            values = packed >> 24 & (1 << 39) - 1 if field == "particle_id" else packed & (1 << 24) - 1
-        return values
+            return self._read_rows(pieces, *self._rows[field])
+        if field in self._axes[:self._dimensions]:
+            return self._read_rows(pieces, "reals", self._axes.index(field))
+        if field in self._axes:
+            return [np.full(self.counts[piece], self._middle[self._axes.index(field)]) for piece in pieces]
+        # Below a bit that marks it as valid, AMReX packs an ID of 39 bits and a rank of 24.
+        shift, bits = (24, 39) if field == "particle_id" else (0, 24)
+        return [(ids.view(np.int64) >> shift) % (1 << bits) for ids in self._read_rows(pieces, "ids", 0)]

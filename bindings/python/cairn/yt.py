@@ -5,9 +5,9 @@
 """
 
 import hashlib
-from collections.abc import Iterable, Iterator
-from functools import lru_cache
-from typing import Any
+from collections.abc import Callable, Iterable, Iterator
+from operator import getitem
+from typing import Any, TypeVar
 
 import numpy as np
 from yt.data_objects.static_output import Dataset
@@ -24,7 +24,8 @@ __all__ = ["load"]
 
 _FLUID = "boxlib"
 """As in a plotfile, so that the same scripts work."""
-_BATCH_CELLS = 4 << 20
+_BATCH_VALUES = 4 << 20
+_Item = TypeVar("_Item")
 _Field = tuple[str, str]
 
 
@@ -75,60 +76,67 @@ class _Index(GridIndex):  # type: ignore[misc]
         self.field_list += [(kind, name) for kind, saved in self.ds.species.items() for name in saved.fields]
 
     def _get_particle_type_counts(self) -> dict[str, int]:
-        return {kind: saved.count for kind, saved in self.ds.species.items()}
+        return {kind: sum(saved.counts) for kind, saved in self.ds.species.items()}
+
+
+def _batches(items: Iterable[_Item], size: Callable[[_Item], int]) -> Iterator[list[_Item]]:
+    batch, values = [], 0
+    for item in items:
+        batch.append(item)
+        values += size(item)
+        if values >= _BATCH_VALUES:
+            yield batch
+            batch, values = [], 0
+    if batch:
+        yield batch
 
 
 class _Reader(BaseIOHandler):  # type: ignore[misc]
     _dataset_type = "cairn"
 
-    def __init__(self, ds: Any):
-        super().__init__(ds)
-        self._picks = lru_cache(8)(self._pick)
-
     def io_iter(self, chunks: Iterable[Any], fields: list[_Field]) -> Iterator[tuple[_Field, Any, Values]]:
-        batch, cells = [], 0
-        for grid in (grid for chunk in chunks for grid in chunk.objs):
-            batch.append(grid)
-            cells += int(grid.ActiveDimensions.prod())
-            if cells >= _BATCH_CELLS:
-                yield from self._read_grids(batch, fields)
-                batch, cells = [], 0
-        yield from self._read_grids(batch, fields)
+        every = (grid for chunk in chunks for grid in chunk.objs)
+        for grids in _batches(every, lambda grid: int(grid.ActiveDimensions.prod())):
+            places = [(grid.Level, grid.id - self.ds.index.firsts[grid.Level]) for grid in grids]
+            for field in fields:
+                for grid, values in zip(grids, self.ds.saved.read(field[1], places)):
+                    yield field, grid, values.astype(float, copy=False)
 
-    def _read_grids(self, grids: list[Any], fields: list[_Field]) -> Iterator[tuple[_Field, Any, Values]]:
-        places = [(grid.Level, grid.id - self.ds.index.firsts[grid.Level]) for grid in grids]
-        for field in fields:
-            for grid, values in zip(grids, self.ds.saved.read(field[1], places)):
-                yield field, grid, values.astype(float, copy=False)
-
-    def _pick(self, kind: str, number: int) -> list[tuple[int, Values]]:
+    def _picks(self, chunks: list[Any], saved: Particles) -> Iterator[tuple[int, Values | slice]]:
         """To yt, a particle belongs to the finest grid that holds it, whichever had it when it was saved."""
-        grid, saved = self.ds.index.grids[number], self.ds.species[kind]
-        start = grid.start_index[:, None]
-        scale = (self.ds.saved.levels[-1].cells // self.ds.saved.levels[grid.Level].cells)[:, None]
-        picks = []
-        for piece in saved.pieces_in(start * scale, (start + grid.ActiveDimensions[:, None]) * scale):
-            cells = self.ds.saved.finest_cells(saved.positions(piece)) // scale - start
-            inside = np.flatnonzero(((cells >= 0) & (cells < grid.ActiveDimensions[:, None])).all(0))
-            picks.append((piece, inside[grid.child_mask[tuple(cells[:, inside])]]))
-        return picks
+        for grid in (grid for chunk in chunks for grid in chunk.objs):
+            start, count = grid.start_index[:, None], grid.ActiveDimensions[:, None]
+            scale = (self.ds.saved.levels[-1].cells // self.ds.saved.levels[grid.Level].cells)[:, None]
+            for piece, *ends in saved.pieces_in(start * scale, (start + count) * scale):
+                first, last = (np.stack(ends, 1) // scale - start).T
+                own = grid.child_mask[tuple(map(slice, first.clip(0), last + 1))]
+                if own.size == np.prod(last - first + 1.0) and own.all():
+                    yield piece, slice(None)
+                elif own.any():
+                    cells = self.ds.saved.finest_cells(saved.positions(piece)) // scale - start
+                    inside = np.flatnonzero(((cells >= 0) & (cells < count)).all(0))
+                    yield piece, inside[grid.child_mask[tuple(cells[:, inside])]]
 
     def _read_particle_coords(self, chunks: Iterable[Any], ptf: dict[str, list[str]]) -> Iterator[Any]:
-        for kind, piece, chosen in self._pieces(chunks, ptf):
-            yield kind, tuple(self.ds.species[kind].positions(piece).take(chosen, 1)), 0.0
+        chunks = list(chunks)
+        for kind in ptf:
+            for piece, chosen in self._picks(chunks, saved := self.ds.species[kind]):
+                yield kind, tuple(row[chosen] for row in saved.positions(piece)), 0.0
 
-    def _read_particle_fields(self, chunks: Iterable[Any], ptf: dict[str, list[str]],
+    def _read_particle_fields(self, chunks: list[Any], ptf: dict[str, list[str]],
                               selector: Any) -> Iterator[tuple[_Field, Values]]:
-        for kind, piece, chosen in self._pieces(chunks, ptf):
-            saved = self.ds.species[kind]
-            if (mask := selector.select_points(*saved.positions(piece).take(chosen, 1), 0.0)) is not None:
-                for name in ptf[kind]:
-                    yield (kind, name), saved.read(piece, name)[chosen[mask]]
+        for kind, names in ptf.items():
+            saved: Particles = self.ds.species[kind]
+            for picks in _batches(self._picks(chunks, saved), lambda pick: saved.counts[pick[0]]):
+                def column(name: str) -> Values:
+                    pieces, chosen = zip(*picks)
+                    return np.concatenate(list(map(getitem, saved.read(pieces, name), chosen)))
 
-    def _pieces(self, chunks: Iterable[Any], kinds: Iterable[str]) -> Iterator[tuple[str, int, Values]]:
-        for grid in (grid for chunk in chunks for grid in chunk.objs):
-            for kind in kinds:
-                yield from ((kind, *pick) for pick in self._picks(kind, grid.id))
+                mask = slice(None)
+                if not getattr(selector, "is_all_data", False):
+                    mask = selector.select_points(*(column(f"particle_position_{x}") for x in "xyz"), 0.0)
+                if mask is not None:
+                    yield from (((kind, name), column(name)[mask]) for name in names)
 
 
 class CairnDataset(Dataset):  # type: ignore[misc]
