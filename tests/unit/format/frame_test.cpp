@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "base/result.hpp"
+#include "format/array/half.hpp"
 #include "unit/format/bytes.hpp"
 #include "unit/format/samples.hpp"
 
@@ -78,6 +79,28 @@ TEST(FramePlan, FramesHoldWholeSlices) {
   EXPECT_EQ(plan(Type::f64, {7, 20, 20, 20}), (Expected{4 * 64000, 20, 20}));
   EXPECT_EQ(plan(Type::f64, {500, 500, 500}), (Expected{65 * 4000, 500, 0}));
   EXPECT_EQ(plan(Type::f64, {2, 0, UINT64_MAX}), (Expected{262144, 0, 0}));
+}
+
+TEST_F(Frame, ComplexNumbersShrinkAsTheirPartsDo) {
+  const Block reals = samples::waves<double>(32, 0);
+  Block pairs{{}, {Type::c128, reals.layout.shape}};
+  for (std::size_t at = 0; at < reals.bytes.size(); at += 8)
+    pairs.bytes += reals.bytes.substr(at, 8) + reals.bytes.substr(reals.bytes.size() - 8 - at, 8);
+  for (const Effort effort : {Effort::fast, Effort::best}) {
+    EXPECT_GT(ratio(pairs, effort), 0.95 * ratio(reals, effort));
+    for (const Block& block : all_kinds()) {
+      EXPECT_GT(ratio({block.bytes, {Type::c64}}, effort), 0.99);
+      EXPECT_GT(ratio({block.bytes.substr(3), {Type::c128}}, effort), 0.99);
+    }
+  }
+}
+
+TEST(Half, EveryValueConvertsBothWays) {
+  EXPECT_EQ(static_cast<double>(Half{0x7bff}), 65504);
+  EXPECT_EQ(static_cast<double>(Half{0x8001}), -0x1p-24);
+  EXPECT_EQ(Half::nearest(0.1).bits, 0x2e66);
+  for (std::uint16_t bits = 0; bits <= 0x7c00; ++bits)
+    ASSERT_EQ(Half::nearest(-static_cast<double>(Half{bits})).bits, bits | 0x8000);
 }
 
 TEST_F(Frame, KeepsItsStoredForm) {
