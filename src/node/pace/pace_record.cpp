@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
+#include "net/tuning.hpp"
 
 namespace cairn::node {
 namespace {
@@ -21,6 +22,11 @@ std::uint64_t bytes_beside(Way way) {
 bool far_behind(const commit::WayPace& own, const commit::WayPace& usual) {
   return own.bytes_per_s * slow_factor * std::max(own.transfers, usual.transfers) <
          usual.bytes_per_s * own.transfers;
+}
+
+bool has_queue(const commit::WayPace& link) {
+  constexpr std::uint64_t shard_bytes = limits::segment_bytes / limits::data_shards;
+  return link.transfers * shard_bytes * (1s / net::tuning::least_flight) >= link.bytes_per_s;
 }
 
 void PaceRecord::add(const Gauge::Reading& reading, std::uint64_t beside, Instant now) {
@@ -43,12 +49,29 @@ commit::WayPace PaceRecord::pace(std::size_t from, std::size_t to) const {
   return pace;
 }
 
+bool PaceRecord::loaded(std::size_t from, std::size_t to) const {
+  return 4 * busy(from, to) >= 3 * (entries_[to].at - entries_[from].at);
+}
+
+std::uint64_t PaceRecord::rate(std::size_t from, std::size_t to) const {
+  return (bytes(from, to) + entries_[to].beside - entries_[from].beside) * 1000 /
+         std::max<std::int64_t>((entries_[to].at - entries_[from].at) / 1ms, 1);
+}
+
 std::uint64_t PaceRecord::bytes_per_s(Millis time) const {
   if (entries_.size() < 2) return 0;
   const std::size_t to = entries_.size() - 1;
-  const std::size_t from = to - std::min<std::size_t>(time / period, to);
-  return (bytes(from, to) + entries_[to].beside - entries_[from].beside) * 1000 /
-         std::max<std::int64_t>((entries_[to].at - entries_[from].at) / 1ms, 1);
+  return rate(to - std::min<std::size_t>(time / period, to), to);
+}
+
+std::optional<std::uint64_t> PaceRecord::sustained(Millis time) const {
+  std::uint64_t most = 0;
+  bool was_loaded = false;
+  for (std::size_t from = 0, to = time / period; to < entries_.size(); ++from, ++to) {
+    most = std::max(most, rate(from, to));
+    was_loaded |= loaded(from, to);
+  }
+  return was_loaded ? std::optional(most) : std::nullopt;
 }
 
 std::optional<commit::WayPace> PaceRecord::under_load(Millis time) const {
@@ -56,7 +79,7 @@ std::optional<commit::WayPace> PaceRecord::under_load(Millis time) const {
   if (entries_.size() <= periods) return std::nullopt;
   const std::size_t to = entries_.size() - 1;
   const std::size_t from = to - periods;
-  if (4 * busy(from, to) < 3 * (entries_[to].at - entries_[from].at)) return std::nullopt;
+  if (!loaded(from, to)) return std::nullopt;
   return commit::WayPace{bytes_per_s(time), pace(from, to).transfers};
 }
 
@@ -70,8 +93,8 @@ std::optional<commit::WayPace> PaceRecord::best() const {
   std::optional<commit::WayPace> best;
   for (std::size_t from = 0, to = 1; to < entries_.size(); ++to) {
     if (bytes(from, to) < telling_bytes) continue;
-    const std::uint64_t rate = pace(from, to).bytes_per_s;
-    if (!best || rate > best->bytes_per_s) best = commit::WayPace{rate};
+    const std::uint64_t reached = pace(from, to).bytes_per_s;
+    if (!best || reached > best->bytes_per_s) best = commit::WayPace{reached};
     from = to;
   }
   return best;

@@ -12,11 +12,17 @@ namespace cairn::node {
 /// A slow node's peers are at least this many times as fast.
 constexpr std::uint64_t slow_factor = 6;
 
+constexpr bool is_link(Way way) { return way == Way::link_in || way == Way::link_out; }
+
 /// For a link, the archive's bytes, which may leave little of it to the others.
 std::uint64_t bytes_beside(Way way);
 
 /// Whether it is that slow, both in all and for each transfer. A few transfers may not be able to fill a way.
 bool far_behind(const commit::WayPace& own, const commit::WayPace& usual);
+
+/// Whether a link at that pace has as much on its way as a full one would. Fewer transfers wait for their
+/// other ends.
+bool has_queue(const commit::WayPace& link);
 
 class PaceRecord {
  public:
@@ -28,6 +34,8 @@ class PaceRecord {
   std::uint64_t bytes_per_s(Millis time) const;
   /// The same, if the way was busy for three quarters of that.
   std::optional<commit::WayPace> under_load(Millis time) const;
+  /// The most that it has moved a second in any such time of late, if it was under load in one.
+  std::optional<std::uint64_t> sustained(Millis time) const;
   /// Whether nothing moved in the middle third of that.
   bool stalled_amid(Millis time) const;
   /// These two are of the last seconds' stretches of work. A wait for a slow peer counts as busy too, so only
@@ -43,6 +51,8 @@ class PaceRecord {
   };
 
   std::chrono::microseconds busy(std::size_t from, std::size_t to) const;
+  bool loaded(std::size_t from, std::size_t to) const;
+  std::uint64_t rate(std::size_t from, std::size_t to) const;
   std::uint64_t bytes(std::size_t from, std::size_t to) const;
   commit::WayPace pace(std::size_t from, std::size_t to) const;
 

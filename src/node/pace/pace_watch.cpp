@@ -28,7 +28,17 @@ bool is_archive(Way way) { return way == Way::archive_read || way == Way::archiv
 
 bool& part_of(commit::SlowParts& parts, Way way) {
   if (is_archive(way)) return parts.archive;
-  return way == Way::link_in || way == Way::link_out ? parts.link : parts.disk;
+  return is_link(way) ? parts.link : parts.disk;
+}
+
+/// What the peers' ways are compared with.
+std::optional<commit::WayPace> pace_to_report(Way way, const PaceRecord& record) {
+  if (is_archive(way)) return record.latest(archive_silent_after, archive_pace_lasts);
+  std::optional<commit::WayPace> pace = record.best();
+  // A disk's cache takes a burst many times as fast as the disk could go on.
+  if (const auto sustained = is_link(way) ? std::nullopt : record.sustained(suspect_after); pace && sustained)
+    pace->bytes_per_s = std::min(pace->bytes_per_s, 2 * *sustained);
+  return pace;
 }
 
 }  // namespace
@@ -45,9 +55,7 @@ void PaceWatch::look(commit::NodeFacts& facts) {
   for (const Way way : all_ways) {
     Case& own = cases_[way];
     if (reads) own.record.add(Gauge::of(way).read(), bytes_beside(way), Clock::now());
-    if (const auto pace =
-            is_archive(way) ? own.record.latest(archive_silent_after, archive_pace_lasts) : own.record.best())
-      facts.paces[way] = *pace;
+    if (const auto pace = pace_to_report(way, own.record)) facts.paces[way] = *pace;
     const std::optional<Ground> ground = ground_for_trial(way, own);
     if (!ground) continue;
     const auto judge = [this, way, why = *ground, rate = own.bytes_per_s] {
@@ -78,7 +86,8 @@ std::optional<PaceWatch::Ground> PaceWatch::ground_for_trial(Way way, Case& own)
   const auto behind_for = [&](Millis time) {
     const auto pace = own.record.under_load(time);
     if (pace) own.bytes_per_s = pace->bytes_per_s;
-    return pace && usual_.contains(way) && far_behind(*pace, usual_.at(way));
+    return pace && usual_.contains(way) && far_behind(*pace, usual_.at(way)) &&
+           (!is_link(way) || has_queue(*pace));
   };
   if (is_archive(way)) {
     const auto silent_for = [&](Millis time) {

@@ -34,7 +34,15 @@ struct TryWay {
   std::uint64_t bytes = 0;
 };
 
-std::uint64_t all_bytes(Way way) { return Gauge::of(way).read().bytes + bytes_beside(way); }
+/// Of all trials, since two may share a link. Its gauge leaves these out, so no trial causes another.
+std::atomic<std::uint64_t>& filled_bytes(Way way) {
+  static std::array<std::atomic<std::uint64_t>, all_ways.size()> bytes;
+  return bytes.at(static_cast<std::size_t>(way));
+}
+
+std::uint64_t all_bytes(Way way) {
+  return Gauge::of(way).read().bytes + bytes_beside(way) + filled_bytes(way);
+}
 
 std::uint64_t in_a_trial(std::uint64_t bytes_per_s) { return bytes_per_s * trial_time.count() / 1000; }
 
@@ -56,18 +64,21 @@ struct Trials::Goal {
   const Way way;
   const std::uint64_t reading;
   const std::size_t filler_bytes;
-  /// On a link. Its gauge leaves these out, so no trial causes another.
-  std::atomic<std::uint64_t> filled = 0;
+  /// Writes count before their sync, so by its bytes alone a disk could pass while all syncs stall.
+  std::atomic<bool> awaits_sync = false;
   std::atomic<bool> over = false;
 
-  std::uint64_t left() const { return reading - std::min(reading, all_bytes(way) + filled); }
+  std::uint64_t left() const {
+    return std::max<std::uint64_t>(reading - std::min(reading, all_bytes(way)), awaits_sync ? 1 : 0);
+  }
   bool open() const { return !over && left() > 0; }
 };
 
 Trials::Trials(Resources& node, net::Router& router) : node_(node) {
   net::serve_now<Filler>(router, [](const Filler& request) { return filler_of(request.bytes); });
-  net::serve_on<TryWay>(for_peers_, router,
-                        [this](const TryWay& trial) { return passes(trial.way, trial.bytes); });
+  net::serve_on<TryWay>(for_peers_, router, [this](const TryWay& trial) {
+    return shortfall(trial.way, trial.bytes, Manner::as_peer) == 0;
+  });
 }
 
 Trials::Channels Trials::partners() {
@@ -86,22 +97,22 @@ Trials::Channels Trials::partners() {
 void Trials::fill_link(const std::shared_ptr<Goal>& goal, const std::shared_ptr<net::Channel>& partner,
                        std::size_t bytes) {
   const auto next = [goal, weak = std::weak_ptr(partner), bytes](const Result<Buffer>& reply) {
-    if (const auto same = weak.lock(); same && reply.ok() && goal->open()) {
-      goal->filled += bytes;
-      if (!goal->open()) return;
+    if (!reply.ok()) return;
+    filled_bytes(goal->way) += bytes;
+    if (const auto same = weak.lock(); same && goal->open())
       fill_link(goal, same, std::min(bytes + bytes / (bytes < 64 * KiB ? 4 : 1), goal->filler_bytes));
-    }
   };
   goal->way == Way::link_out ? net::call(*partner, Filler{}, peers_patience, next, {filler_of(bytes)})
                              : net::call(*partner, Filler{bytes}, peers_patience, next);
 }
 
-std::uint64_t Trials::shortfall(Way way, std::uint64_t bytes, bool gently) {
+std::uint64_t Trials::shortfall(Way way, std::uint64_t bytes, Manner manner) {
   const auto goal = std::make_shared<Goal>(way, all_bytes(way) + bytes,
                                            std::min(round_up(bytes / 16 + 1, page_bytes), most_filler_bytes));
-  if (way == Way::link_in || way == Way::link_out) {
+  goal->awaits_sync = way == Way::disk_write && manner == Manner::as_peer;
+  if (is_link(way)) {
     for (const auto& partner : partners())
-      fill_link(goal, partner, gently ? gentle_filler_bytes : goal->filler_bytes);
+      fill_link(goal, partner, manner == Manner::gentle ? gentle_filler_bytes : goal->filler_bytes);
   } else {
     for (unsigned left = disk_threads; left > 0; --left)
       disk_fillers_.run([this, goal] { fill_disks(*goal); });
@@ -114,6 +125,11 @@ std::uint64_t Trials::shortfall(Way way, std::uint64_t bytes, bool gently) {
 // The store has its own way to find a disk that is full or broken.
 void Trials::fill_disks(Goal& goal) {
   (void)attempt([&] {
+    if (goal.awaits_sync) {
+      node_.store.exercise(filler_of(page_bytes), false,
+                           [first = true]() mutable { return std::exchange(first, false); });
+      goal.awaits_sync = false;
+    }
     node_.store.exercise(filler_of(goal.filler_bytes), goal.way == Way::disk_read,
                          [&] { return goal.open(); });
   });
@@ -138,15 +154,15 @@ Trials::Outcome Trials::compare(Way way, std::uint64_t bytes_per_s, bool again) 
   }
   // A full trial would choke a link that still crawls. And after losses, a slow link's bytes are confirmed in
   // bursts, so it must pass twice.
-  const bool may_be_well = !again || (shortfall(way, least_trial_bytes / 4, true) == 0 && passes(way, bytes));
+  const bool may_be_well =
+      !again || (shortfall(way, least_trial_bytes / 4, Manner::gentle) == 0 && passes(way, bytes));
   if (may_be_well && passes(way, bytes)) return Outcome::well;
   // A link that has just begun to crawl loses small messages too, for seconds, so only its next trial waits
   // for the peers. But so do sound links that take over another node's work.
   const auto map = node_.links().map();
   const bool first =
       std::ranges::none_of(map->nodes, [](const commit::NodeView& node) { return node.slow.any(); });
-  const bool hurries =
-      !again && first && bytes < 2 * least_trial_bytes && (way == Way::link_in || way == Way::link_out);
+  const bool hurries = !again && first && bytes < 2 * least_trial_bytes && is_link(way);
   Outcome outcome = Outcome::unknown;
   for (int naps = 0; !peers.empty() && sleep_for(trial_nap, node_.stop()); ++naps) {
     const bool late = naps * trial_nap >= trial_time / 2;

@@ -26,11 +26,12 @@ class Trials {
   static constexpr unsigned disk_threads = 8;
 
   struct Goal;
+  enum class Manner : std::uint8_t { plain, gentle, as_peer };
   using Channels = std::vector<std::shared_ptr<net::Channel>>;
 
   Channels partners();
   /// How many of those bytes the way fails to move in a trial.
-  std::uint64_t shortfall(Way way, std::uint64_t bytes, bool gently = false);
+  std::uint64_t shortfall(Way way, std::uint64_t bytes, Manner manner = Manner::plain);
   bool passes(Way way, std::uint64_t bytes) { return shortfall(way, bytes) == 0; }
   void fill_disks(Goal& goal);
   static void fill_link(const std::shared_ptr<Goal>& goal, const std::shared_ptr<net::Channel>& partner,

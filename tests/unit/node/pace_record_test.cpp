@@ -26,6 +26,31 @@ TEST(PaceRecord, TellsAWayThatIsIdleFromOneThatIsSlow) {
   EXPECT_EQ(record.best().value().bytes_per_s, 100'000'000);
 }
 
+TEST(PaceRecord, ABurstIsNotSustained) {
+  PaceRecord record;
+  Gauge::Reading reading;
+  Instant now;
+  const auto run = [&](int periods, std::uint64_t bytes, std::uint32_t busy_us) {
+    for (; periods > 0; --periods) {
+      reading.bytes += bytes;
+      reading.busy_us += busy_us;
+      record.add(reading, 0, now += PaceRecord::period);
+    }
+  };
+  run(10, 4'000'000, 1000);
+  EXPECT_FALSE(record.sustained(400ms));
+  run(10, 10'000'000, 100'000);
+  run(10, 1'000'000, 100'000);
+  EXPECT_EQ(record.best().value().bytes_per_s, 4'000'000'000);
+  EXPECT_EQ(record.sustained(400ms), 100'000'000);
+}
+
+TEST(PaceRecord, TwoTransfersFillOnlyASlowLink) {
+  EXPECT_TRUE(has_queue({800'000, 2}));
+  EXPECT_FALSE(has_queue({60'000'000, 2}));
+  EXPECT_TRUE(has_queue({600'000'000, 40}));
+}
+
 TEST(PaceRecord, AnIdleWayForgetsItsLatestPace) {
   PaceRecord record;
   Instant now;
