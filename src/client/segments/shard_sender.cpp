@@ -194,6 +194,7 @@ std::optional<std::set<NodeId>> ShardSender::failed_nodes(const Flight& flight) 
   const auto map = links_.map();
   std::set<NodeId> nodes = flight.shunned;
   std::uint32_t failed = 0;
+  std::uint32_t needed = 0;
   bool slow = false;
   for (const Shard& shard : flight.shards) {
     if (shard.synced_by) continue;
@@ -201,12 +202,16 @@ std::optional<std::set<NodeId>> ShardSender::failed_nodes(const Flight& flight) 
         !map->up(shard.node) || map->spared(shard.node) || (map->avoided(shard.node) && !shard.failure.ok());
     // More shards would only make a full buffer fuller.
     if (!known && shard.failure.code == Errc::buffer_full) return std::nullopt;
-    if (!known && shard.failures < most_failures && Clock::now() - shard.last_heard < unreachable_grace)
+    if (!known && shard.failures < most_failures && Clock::now() - shard.last_heard < unreachable_grace) {
+      needed += map->slow(shard.node) ? 1 : 0;
       continue;
+    }
     ++failed;
     slow |= map->spared(shard.node);
     if (!known) nodes.insert(shard.node);
   }
+  // A slow node whose room is needed will be in the next stripe too, which can do without one shard.
+  if (slow && needed == 1) ++failed;
   if (!slow && flight.synced == flight.segment.placement.data_shards() &&
       Clock::now() - flight.last_synced < stand_in_grace)
     return std::nullopt;

@@ -47,21 +47,20 @@ void weigh_pace_against_room(std::span<const std::uint8_t> reliefs, std::uint64_
                              ClusterMap& map) {
   const auto relief_of = [&](NodeId id) -> std::uint8_t { return id < reliefs.size() ? reliefs[id] : 0; };
   std::uint64_t all = 0;
-  std::uint64_t slow = 0;
   std::uint64_t percent_out = 0;
   for (NodeId id = 0; id < map.nodes.size(); ++id) {
     if (!map.takes_new_segments(id)) continue;
     ++all;
-    slow += map.slow(id) ? 1 : 0;
     percent_out += map.slow(id) ? 100 : relief_of(id);
   }
   // Each node that is left out takes one data shard from the widest stripe.
   const std::uint64_t data_shards = all - std::min<std::uint64_t>(all, limits::parity_shards);
-  const bool tight = demand * slow > limit / parts_of_room * data_shards;
+  std::uint64_t to_spare = limit / parts_of_room * data_shards / std::max<std::uint64_t>(demand, 1);
   const bool relieves = demand / 100 * percent_out <= limit / parts_for_reliefs * data_shards;
   for (NodeId id = 0; id < map.nodes.size(); ++id) {
     NodeView view = map.nodes[id];
-    view.needed = tight && map.slow(id);
+    view.needed = map.slow(id) && to_spare == 0;
+    if (map.slow(id) && map.takes_new_segments(id) && to_spare > 0) --to_spare;
     view.relief = relieves ? relief_of(id) : 0;
     if (std::exchange(map.nodes[id], view) != view) ++map.stamp.serial;
   }
