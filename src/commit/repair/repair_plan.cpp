@@ -13,6 +13,8 @@ namespace {
 
 constexpr std::size_t most_running = 4;
 constexpr std::size_t most_with_bases = 16;
+// Any change of the nodes ends this rest.
+constexpr Millis rest_while_nodes_are_down = 60s;
 
 // An empty node's link is needed for its own shards. Gathering a portion too would double what it receives.
 std::vector<NodeId> gatherers(const NodeSessions& roster) {
@@ -23,6 +25,17 @@ std::vector<NodeId> gatherers(const NodeSessions& roster) {
   const std::uint64_t median = held(nodes[nodes.size() / 2]);
   std::erase_if(nodes, [&](NodeId node) { return held(node) < median / 2; });
   return nodes;
+}
+
+bool lacks_only_dead_nodes(const NodeSessions& roster, const Holding& holding) {
+  const ClusterMap& map = roster.map();
+  if (holding.placement.group >= map.groups.size()) return false;
+  const Group& group = map.groups[holding.placement.group];
+  const std::uint32_t missing = holding.placement.slots & ~roster.live_slots(holding);
+  for (std::size_t slot = 0; slot < group.size(); ++slot) {
+    if ((missing >> slot & 1) != 0 && !group[slot].empty() && map.up(group[slot].front())) return false;
+  }
+  return true;
 }
 
 }  // namespace
@@ -152,7 +165,12 @@ void RepairPlan::advance(OpenVersions& versions) {
     if (least == limits::parity_shards && !state_.roster.any_leaving(holdings)) {
       due_.erase(txn);
     } else {
-      due_[txn] = {state_.now + timing::repair_retry, trouble, least > 0, surveyed};
+      // A survey has every node ask every other.
+      const bool in_vain =
+          done && !state_.roster.map().down_nodes().empty() &&
+          std::ranges::all_of(holdings, std::bind_front(lacks_only_dead_nodes, std::cref(state_.roster)));
+      due_[txn] = {state_.now + (in_vain ? rest_while_nodes_are_down : timing::repair_retry), trouble,
+                   least > 0, surveyed};
       line_up(txn);
     }
     entry = running_.erase(entry);

@@ -83,6 +83,25 @@ TEST_F(ManyRounds, LetAFastNodeTakeTheRest) {
   EXPECT_EQ(ended, 24 - 5);
 }
 
+TEST(RepairRest, AVersionIsSeldomSurveyedWhileOnlyADeadNodeLacksShards) {
+  Rig rig;
+  rig.report(0, finished(writer_of(1, 1)));
+  rig.settle();
+  rig.shards_after_repair = 3;
+  rig.facts[3].disk_failed = true;
+  rig.pass(1s);
+  const auto surveys_in = [&](Millis time) {
+    rig.repairs = 0;
+    rig.pass(time);
+    return rig.repairs;
+  };
+  EXPECT_EQ(surveys_in(50s), 0);
+  EXPECT_EQ(surveys_in(20s), 1);
+  rig.facts[3].disk_failed = false;
+  EXPECT_EQ(surveys_in(1s), 1);
+  EXPECT_EQ(surveys_in(timing::repair_retry), 1);
+}
+
 TEST(Portions, TakeEverySegmentOnceAndNearlyEqualBytes) {
   for (const std::uint32_t parts : {1, 7, 64}) {
     std::vector<int> takers(std::size_t{parts} * 30);
