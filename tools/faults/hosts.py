@@ -25,7 +25,8 @@ CUTS = {  # Whose packets are dropped on their way in, and on their way out.
     "cut-from-nodes": ("nodes", "nodes"),
     "cut-from-clients": ("clients", "clients"),
 }
-SICKNESSES = ("slow-disk", "hung-disk", "slow-link", "crawling-link", "slow-archive", "cut-from-archive")
+SICKNESSES = ("slow-disk", "hung-disk", "half-link", "slow-link", "crawling-link", "slow-archive",
+              "cut-from-archive")
 
 
 def address_of(node: int) -> str:
@@ -195,6 +196,7 @@ class HostedCluster(Cluster):
                 cure.callback(fault.unlink)
             else:
                 self.cap(node, *{"slow-link": (tenth, None), "crawling-link": (tenth / 10, None),
+                                 "half-link": (5 * tenth, None),
                                  "slow-archive": (self.link_rate, tenth / 2)}[kind])
                 cure.callback(self.uncap, node)
             yield

@@ -89,13 +89,13 @@ class Links {
     return promise->get_future();
   }
 
-  /// The same for a reply of `bytes` that is background work, which first takes a turn on our own link.
+  /// The same for a reply of `bytes` that is a node's work, which first takes a turn on our own link.
   template <class Request>
   std::future<Result<Buffer>> pull(NodeId node, const Request& request, std::size_t bytes, Wait wait,
                                    const Buffer& reply_place = {}) {
     auto promise = std::make_shared<std::promise<Result<Buffer>>>();
     channel(node, Lane::bulk_read);
-    inflow_->acquire(bytes, Priority::background, [=, this](std::shared_ptr<net::Window::Turn> turn) {
+    inflow_->acquire(bytes, request.priority, [=, this](std::shared_ptr<net::Window::Turn> turn) {
       const auto end_turn = hold(std::move(turn));
       call(
           node, Lane::bulk_read, request, wait,

@@ -78,6 +78,15 @@ TEST_F(Windows, TurnsComeOnlyWhileLessThanTheWindowIsOnItsWay) {
   EXPECT_EQ(granted.size(), 5U);
 }
 
+TEST_F(Windows, TheBacklogIsWhatHasNotMovedBackgroundWorkApart) {
+  ask_for(5, 400);
+  window->acquire(900, Priority::background, [](const auto&) {});
+  EXPECT_EQ(window->backlog(), 2000U);
+  granted[0].turn->moved(300);
+  granted[1].turn.reset();
+  EXPECT_EQ(window->backlog(), 1300U);
+}
+
 TEST_F(Windows, ATurnLargerThanTheWindowGoesAlone) {
   ask_for(2, 50 * least);
   EXPECT_EQ(granted.size(), 1U);
