@@ -5,7 +5,9 @@
 
 #include "commit/protocol/stripes.hpp"
 #include "commit/room/archive_loss.hpp"
-#include "commit/room/room.hpp"
+#include "commit/room/fair_shares.hpp"
+#include "commit/room/quota_room.hpp"
+#include "format/shard.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -34,37 +36,72 @@ double parity_factor(const ClusterMap& map) {
   return ratio(width, width - limits::parity_shards);
 }
 
-/// Disk bytes for each byte put: the worst of the run's recent versions, or else no compression.
-double cost_of_a_byte(const Ledger& ledger, const std::string& run, double parity) {
-  double worst = 0;
+struct ByteCost {
+  double stored;
+  double on_disk;
+};
+
+/// Of each byte put, with the worst compression of the run's recent versions, or else none.
+ByteCost cost_of_a_byte(const Ledger& ledger, const std::string& run, double parity) {
+  double compression = 0;
+  double striping = HUGE_VAL;
   std::size_t heeded = 0;
   for (const auto& [id, txn] :
        ledger.run(run).readable | std::views::reverse | std::views::take(versions_searched)) {
     const Totals& totals = ledger.at(txn).totals;
     // The bytes of a version on a base include those that it did not have to store.
-    if (totals.bytes < telling_version_bytes || ledger.at(txn).base) continue;
-    worst = std::max(
-        {worst, ratio(totals.footprint, totals.bytes), ratio(totals.stored_bytes, totals.bytes) * parity});
+    if (totals.bytes < telling_version_bytes || totals.stored_bytes == 0 || ledger.at(txn).base) continue;
+    compression = std::max(compression, ratio(totals.stored_bytes, totals.bytes));
+    // Short segments take more room in every version. Those that were narrowed or placed again while nodes
+    // were away say nothing of the next, so the best counts, and no more than plain copies.
+    const std::uint64_t copies =
+        (limits::parity_shards + 1) * (totals.stored_bytes + totals.segments * format::disk_bytes(0));
+    striping = std::min(striping, ratio(std::min(totals.footprint, copies), totals.stored_bytes));
     if (++heeded == versions_heeded) break;
   }
-  return worst > 0 ? worst : parity * framing;
+  if (heeded == 0) return {framing, parity * framing};
+  return {compression, compression * std::max(striping, parity)};
 }
 
-/// How many stored bytes must drain for `room` to come free. Room returns a whole version at a time: first
-/// that of committed versions, then that of open ones.
+/// The unpersisted versions as their drains will end, each with what all runs have sent by then.
+std::vector<std::pair<std::uint64_t, const Record*>> drain_order(const Ledger& ledger) {
+  std::map<std::string_view, std::pair<std::uint64_t, const Record*>> last_of_run;
+  std::vector<std::pair<std::uint64_t, const Record*>> ends;
+  for (const auto& [order, txn] : ledger.unpersisted()) {
+    const Record& record = ledger.at(txn);
+    auto& last = last_of_run[record.run];
+    last = ends.emplace_back(last.first + record.totals.stored_bytes, &record);
+  }
+  std::ranges::sort(ends, {}, [](const auto& end) { return std::pair(end.first, end.second->order); });
+  std::uint64_t runs = last_of_run.size();
+  std::uint64_t each = 0;
+  std::uint64_t all = 0;
+  for (auto& [sent, record] : ends) {
+    all += (sent - std::exchange(each, sent)) * runs;
+    sent = all;
+    if (last_of_run.at(record->run).second == record) --runs;
+  }
+  return ends;
+}
+
+/// How many stored bytes must drain for `room` to come free under the prefix. Room returns a whole version at
+/// a time: first that of committed versions, whose runs drain side by side, then that of open ones.
 std::uint64_t bytes_to_drain(const Ledger& ledger, const OpenVersions& versions, double parity,
-                             std::uint64_t room, std::uint64_t unevenness) {
+                             std::uint64_t room, std::uint64_t unevenness, std::string_view prefix = "") {
   std::uint64_t stored = 0;
   std::uint64_t freed = 0;
-  for (const auto& [order, txn] : ledger.unpersisted()) {
-    stored += ledger.at(txn).totals.stored_bytes;
-    freed += ledger.at(txn).totals.footprint;
+  for (const auto& [sent, record] : drain_order(ledger)) {
+    if (!covers(prefix, record->run)) continue;
+    stored = sent;
+    freed += record->totals.footprint;
     if (freed >= room) return stored;
   }
   freed += unevenness;
   std::map<std::uint64_t, std::uint64_t> claims;
-  for (const auto& [txn, version] : versions.all())
-    claims[version.record.order] = version.ranks.room() + version.ranks.shortfall();
+  for (const auto& [txn, version] : versions.all()) {
+    if (covers(prefix, version.record.run))
+      claims[version.record.order] = version.ranks.room() + version.ranks.shortfall();
+  }
   for (auto claim = claims.begin(); claim != claims.end() && freed < room; ++claim) {
     stored += whole(static_cast<double>(claim->second) / parity);
     freed += claim->second;
@@ -84,27 +121,45 @@ std::uint64_t free_unevicted(const NodeSessions& roster) {
 Advice advise(const CoordinatorState& state, const OpenVersions& versions, const DrainPace& pace,
               bool in_outage, const std::string& run, std::uint64_t bytes) {
   const double parity = parity_factor(state.roster.map());
-  const double cost = cost_of_a_byte(state.ledger, run, parity);
+  const auto [compression, cost] = cost_of_a_byte(state.ledger, run, parity);
   const auto largest_in = [&](std::uint64_t room) {
     return whole(static_cast<double>(room - std::min(room, least_footprint)) / cost);
   };
   const Room room = with_kept(state, survey_room(state, versions));
   const std::uint64_t kept = room.unpersisted - state.ledger.unpersisted_totals().footprint;
-  const std::uint64_t usable = in_outage ? std::min(room.free(), free_unevicted(state.roster)) : room.free();
-  const std::uint64_t free = usable - std::min(usable, room.wanted);
+  const FairShares shares(state.ledger, versions, room, &run);
+  const std::uint64_t for_others = room.wanted + (shares.large_ones_drain() ? shares.kept_from(run) : 0);
+  const std::uint64_t ahead =
+      shares.large_ones_drain() ? shares.offer(run, free_with_overdraft(room, shares)) : 0;
+  const std::uint64_t unevicted = in_outage ? less(free_unevicted(state.roster), room.wanted) : UINT64_MAX;
+  const std::uint64_t unlimited = std::min(unevicted, std::max(less(room.free(), for_others), ahead));
+  const QuotaRoom quotas(state.ledger, versions);
+  const QuotaRoom::Left left = quotas.left(run);
+  const std::uint64_t free = std::min(unlimited, left.bytes);
+  const std::uint64_t storable =
+      whole(static_cast<double>(archive_headroom(state.ledger, run)) / compression);
 
-  Advice advice{.fits = bytes <= largest_in(writable(state.roster.full_capacity())),
-                .free_bytes = largest_in(free)};
+  Advice advice{
+      .fits = storable > 0 &&
+              bytes <= std::min(storable, largest_in(std::min(writable(state.roster.full_capacity()),
+                                                              quotas.most(run).bytes))),
+      .free_bytes = std::min(storable, largest_in(free))};
   advice.must_wait = advice.fits && (bytes > advice.free_bytes || free < least_footprint);
   if (advice.fits && !advice.must_wait) advice.wait = 0ms;
   // It may wait for nodes that are down, or for what is kept to be let go, and not for the drain.
-  if (!advice.must_wait || in_outage || bytes > largest_in(room.limit - std::min(room.limit, kept)))
-    return advice;
+  if (!advice.must_wait || in_outage || bytes > largest_in(less(room.limit, kept))) return advice;
 
   const std::uint64_t needed = whole(std::ceil(static_cast<double>(bytes) * cost)) + least_footprint;
-  const std::uint64_t all = room.used() + room.wanted + needed;
-  advice.wait = pace.time_for(
-      bytes_to_drain(state.ledger, versions, parity, all - std::min(all, room.limit), room.uneven));
+  std::uint64_t to_drain = 0;
+  if (needed > unlimited || free == unlimited) {
+    to_drain = bytes_to_drain(state.ledger, versions, parity,
+                              less(room.used() + for_others + needed, room.limit), room.uneven);
+  }
+  if (left.quota != nullptr && (needed > left.bytes || free == left.bytes)) {
+    to_drain = std::max(to_drain, bytes_to_drain(state.ledger, versions, parity, less(needed, left.bytes), 0,
+                                                 left.quota->prefix));
+  }
+  if (to_drain > 0) advice.wait = pace.time_for(to_drain);
   return advice;
 }
 

@@ -10,12 +10,8 @@
 namespace cairn::commit {
 namespace {
 
-using Line = std::vector<OpenVersion*>;
-using Victim = std::optional<std::pair<TxnId, std::string>>;
-
 // Full nodes may be about to hear that they can evict, or to delete what was aborted.
 constexpr Millis full_nodes_grace = 10s;
-constexpr Millis finishing_grace = 10s;
 // A node says that its file system is full a little after its size has shrunk for that reason.
 constexpr Millis shrinking_grace = 2s;
 // Enough for nodes to pass over a version that the archive does not show, and to have the next looked for.
@@ -76,11 +72,9 @@ bool waits_for_room(const NodeSessions& roster, const OpenVersion& version) {
   return version.blocked || meets_full_nodes(roster, version);
 }
 
-// A finished version will commit and then drain, unless a lower one is in its way.
 bool room_will_return(const CoordinatorState& state, const Line& line) {
   return !state.ledger.unpersisted().empty() || std::ranges::any_of(line, [&](const OpenVersion* version) {
-    return version->finished() &&
-           state.ledger.run(version->record.run).open.begin()->second == version->record.txn;
+    return will_commit(state.ledger, *version);
   });
 }
 
@@ -269,17 +263,20 @@ bool take_index_room(const CoordinatorState& state, const OpenVersions& versions
 
 void share_room(CoordinatorState& state, OpenVersions& versions) {
   while (!versions.all().empty()) {
-    const Line line = form_line(state, versions);
+    Line line = form_line(state, versions);
     const Room room = survey_room(state, versions);
     state.roster.weigh_slow_nodes(room.used() + room.wanted, room.limit);
-    RoomAllocator rations(line, room, state.now);
-    for (OpenVersion* version : line) rations.serve(versions, *version);
+    RoomAllocator rations(state, versions, line, room);
+    rations.serve_all();
     for (OpenVersion* version : line) set_slack(versions, *version, rations.spare(*version) / line.size());
     excuse_jobs_that_wait(state, line);
 
-    Victim victim = find_refused(state, line, versions);
+    Victim victim = find_past_quota(state, versions, line);
+    // One that waits for its own quota costs no other its room.
+    std::erase_if(line, [](const OpenVersion* version) { return version->quota.has_value(); });
+    if (!victim) victim = find_refused(state, line, versions);
     if (!victim) victim = find_refused_for_looks(line);
-    if (!victim) victim = break_deadlock(state, line, versions);
+    if (!victim && !line.empty()) victim = break_deadlock(state, line, versions);
     if (!victim) return;
     versions.abort(victim->first, Errc::buffer_full, victim->second);
   }

@@ -6,6 +6,23 @@
 
 namespace cairn::commit {
 
+/// Open versions in the order in which they get room.
+using Line = std::vector<OpenVersion*>;
+/// A version that is to be aborted for lack of room, and why.
+using Victim = std::optional<std::pair<TxnId, std::string>>;
+
+/// A version that has taken room within this time may be sending its last shards.
+constexpr Millis finishing_grace = 10s;
+
+constexpr std::uint64_t less(std::uint64_t bytes, std::uint64_t taken) {
+  return bytes - std::min(bytes, taken);
+}
+
+/// A finished version will commit and then drain, unless a lower one is in its way.
+inline bool will_commit(const Ledger& ledger, const OpenVersion& version) {
+  return version.finished() && ledger.run(version.record.run).open.begin()->second == version.record.txn;
+}
+
 /// The part of a capacity that writers may fill. The rest absorbs uneven placement, repair and staging.
 constexpr std::uint64_t writable(std::uint64_t capacity) { return capacity - capacity / 12; }
 /// Whether it may be turning shards away for lack of room.
@@ -24,7 +41,7 @@ struct Room {
   /// What RoomAllocator keep for the run that leads.
   std::uint64_t half() const { return limit / 2; }
   std::uint64_t used() const { return unpersisted + open + uneven; }
-  std::uint64_t free() const { return limit - std::min(limit, used()); }
+  std::uint64_t free() const { return less(limit, used()); }
 };
 
 Room survey_room(const CoordinatorState& state, const OpenVersions& versions);

@@ -4,6 +4,7 @@
 
 #include "base/text.hpp"
 #include "base/units.hpp"
+#include "commit/versions/quotas.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -75,6 +76,7 @@ std::string when_room_returns(const Ledger& ledger, const DrainPace& pace) {
 
 std::pair<Cause, std::string> cause_of(const CoordinatorState& state, const OpenVersion& version,
                                        const DrainPace& pace, const OpenStatus& status) {
+  if (version.quota) return {Cause::room, fmt::format("room: {} is full", name_buffer_quota(*version.quota))};
   if (version.blocked) return {Cause::room, "room: " + when_room_returns(state.ledger, pace)};
   if (version.look_wait > 0ms)
     return {Cause::room, "room: older versions are evicted only once they have been seen in the archive"};

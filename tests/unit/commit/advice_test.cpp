@@ -66,6 +66,34 @@ TEST_F(Advising, ARunIsJudgedByItsWorstRecentCompression) {
   EXPECT_NEAR(advise(0).free_bytes, limit * 2.0, limit / 25.0);
 }
 
+TEST_F(Advising, AVersionThatWasPlacedAgainDoesNotSetTheCostOfTheNext) {
+  Report report = finished(writer_of(1, 1));
+  report.writing->receipt->totals = {4 * MiB, 4 * MiB, 20 * MiB};
+  rig.report(0, report);
+  rig.settle();
+  EXPECT_NEAR(advise(0).free_bytes, limit / 3.0, limit / 50.0);
+  commit(2, 4 * MiB, 4 * MiB);
+  EXPECT_NEAR(advise(0).free_bytes, limit / 2.0, limit / 50.0);
+}
+
+TEST_F(Advising, ASmallNodeThatIsDownStillCountsAsSmall) {
+  rig.facts[2].capacity_bytes = rig.facts[3].capacity_bytes = 100 * MiB;
+  rig.pass(500ms);
+  rig.deaf = 3;
+  rig.pass(2300ms);
+  ASSERT_FALSE(rig.relays[0].map().up(3));
+  EXPECT_FALSE(advise(300 * MiB).fits);
+}
+
+TEST_F(Advising, AnOutageIsKnownBeforeAnyNodeTriesToEvict) {
+  commit(1, 8 * MiB, 8 * MiB);
+  rig.pass(11s);
+  EXPECT_TRUE(advise(MiB).must_wait);
+  rig.sweep = [](const SweepTask&) { return TaskResult{}; };
+  rig.pass(6s);
+  EXPECT_FALSE(advise(MiB).must_wait) << "an archive that can be read lets nodes evict";
+}
+
 TEST_F(Advising, RoomComesBackAWholeVersionAtATime) {
   commit(1, 800 * MiB, 800 * MiB);
   commit(2, 800 * MiB, 800 * MiB);

@@ -175,6 +175,84 @@ TEST_F(Standstill, AProgramThatWritesRunsInTurnWaitsOnlyOnce) {
   EXPECT_LT(waited, 4s);
 }
 
+TEST_F(Standstill, MembersThatPauseStillCountTowardsTheHalf) {
+  constexpr std::uint64_t part = 500 * MiB;
+  commit(20, "earlier", 2 * GiB);
+  for (PartyId member = 1; member <= 3; ++member) begin(member, fmt::format("run-{}", member), "job", part);
+  Writing& leading = begin(4, "leading", "job");
+  leading.wanted = 2 * part;
+  live(4s);
+  for (PartyId member = 5; member <= 9; ++member) begin(member, fmt::format("run-{}", member), "job");
+  for (PartyId member = 5; member <= 9; ++member) writers.at(member).writing->wanted = part;
+  for (NodeFacts& node : facts) node.capacity_bytes = 2 * GiB;
+  live(1s);
+  ASSERT_GE(verdicts.at(4).allowed, leading.wanted);
+  EXPECT_GE(verdicts.at(7).allowed, part);
+  EXPECT_LT(verdicts.at(9).allowed, part);
+}
+
+TEST_F(Standstill, RoomIsKeptForTwoVersionsOfASmallRun) {
+  commit(1, "small", 200 * MiB);
+  commit(2, "earlier", 2000 * MiB);
+  const std::uint64_t free = writable(4 * GiB) - 2200 * MiB;
+  Writing& large = begin(3, "large", "a", free - 300 * MiB);
+  large.wanted += 150 * MiB;
+  live(1s);
+  EXPECT_LT(verdicts.at(3).allowed, large.wanted);
+  EXPECT_FALSE(ask(query::Advise{"small", 90 * MiB}).advice.must_wait);
+  EXPECT_TRUE(ask(query::Advise{"earlier", MiB}).advice.must_wait);
+  begin(4, "small", "small", 0, 1).wanted = 200 * MiB;
+  live(200ms);
+  EXPECT_GE(verdicts.at(4).allowed, 200 * MiB);
+}
+
+TEST_F(Standstill, NewSmallRunsOverdrawAFullBufferOnlyByALittle) {
+  commit(1, "earlier", 2000 * MiB);
+  begin(2, "large", "a", writable(4 * GiB) - 2000 * MiB).wanted += MiB;
+  for (PartyId job = 3; job <= 5; ++job) {
+    begin(job, fmt::format("run-{}", job), fmt::format("job-{}", job)).wanted = 25 * MiB;
+    live(200ms);
+    EXPECT_EQ(verdicts.at(job).allowed, job < 5 ? 25 * MiB : 0);
+  }
+}
+
+TEST_F(Standstill, SmallRunsDoNotKeepAVersionFromTheWholeBuffer) {
+  commit(1, "small", 100 * MiB);
+  Writing& large = begin(2, "large", "a");
+  large.wanted = writable(4 * GiB) - 110 * MiB;
+  live(200ms);
+  ASSERT_GE(verdicts.at(2).allowed, large.wanted);
+  large.spent = std::exchange(large.wanted, writable(4 * GiB));
+  begin(3, "small", "small", 0, 1).wanted = MiB;
+  live(1s);
+  EXPECT_EQ(verdicts.at(3).allowed, 0);
+  EXPECT_TRUE(open(2) && open(3));
+}
+
+TEST_F(Standstill, AVersionThatWaitsForItsQuotaHoldsUpOnlyNewcomersUnderIt) {
+  ask(query::SetQuota{{"ada", GiB}});
+  commit(1, "ada/earlier", 900 * MiB);
+  begin(2, "ada/first", "a").wanted = 200 * MiB;
+  begin(3, "ada/second", "b").wanted = MiB;
+  begin(4, "adam", "c").wanted = 2500 * MiB;
+  live(3 * deadline, {4});
+  EXPECT_TRUE(open(2) && open(3));
+  EXPECT_EQ(verdicts.at(2).allowed + verdicts.at(3).allowed, 0);
+  EXPECT_GE(verdicts.at(4).allowed, 2500 * MiB);
+  ask(query::SetQuota{{"ada"}});
+  live(200ms);
+  EXPECT_GE(verdicts.at(2).allowed, 200 * MiB);
+}
+
+TEST_F(Standstill, OfTwoThatFillTheirQuotaTheLaterIsRefused) {
+  ask(query::SetQuota{{"ada", GiB}});
+  begin(1, "ada/first", "a", 500 * MiB).wanted += 100 * MiB;
+  begin(2, "ada/second", "b", 500 * MiB).wanted += 100 * MiB;
+  live(500ms);
+  EXPECT_THAT(ending(2).message, HasSubstr("buffer quota of 1 GiB"));
+  EXPECT_GE(verdicts.at(1).allowed, 600 * MiB);
+}
+
 TEST_F(Standstill, AVersionThatTakesNoMoreRoomHasNoneKeptForIt) {
   begin(1, "idle", "a", 1200 * MiB);
   begin(2, "second", "b", 1000 * MiB);

@@ -1,0 +1,85 @@
+#include "commit/room/fair_shares.hpp"
+
+namespace cairn::commit {
+namespace {
+
+struct RoomClaim {
+  std::string_view run;
+  std::uint64_t unpersisted = 0;
+  std::uint64_t open = 0;
+  std::uint64_t wanted = 0;
+  std::uint64_t expected = 0;
+  bool commits = false;
+
+  std::uint64_t held() const { return unpersisted + open; }
+  std::uint64_t need() const { return unpersisted + std::max(open + wanted, expected); }
+};
+
+/// The smallest first.
+std::vector<RoomClaim> claims_of(const Ledger& ledger, const OpenVersions& versions,
+                                 const std::string* asking) {
+  std::map<std::string_view, RoomClaim> by_run;
+  const auto claim_of = [&](const std::string& run) -> RoomClaim& {
+    return by_run.try_emplace(run, RoomClaim{run, ledger.run(run).own_usage.buffer_bytes}).first->second;
+  };
+  if (asking != nullptr) claim_of(*asking);
+  for (const auto& [run, next] : versions.expected()) claim_of(run).expected = next.footprint;
+  for (const auto& [txn, version] : versions.all()) {
+    RoomClaim& claim = claim_of(version.record.run);
+    claim.open += version.room();
+    claim.wanted += version.ranks.shortfall() + version.index_wanted;
+    claim.commits |= will_commit(ledger, version);
+  }
+  std::vector<RoomClaim> claims;
+  claims.reserve(by_run.size() + 1);
+  // Runs that have ended count as one.
+  RoomClaim ended{.unpersisted = ledger.unpersisted_totals().footprint};
+  for (const auto& [run, claim] : by_run) ended.unpersisted -= claims.emplace_back(claim).unpersisted;
+  if (ended.unpersisted > 0) claims.push_back(ended);
+  std::ranges::sort(claims, {}, [](const RoomClaim& claim) { return std::pair(claim.need(), claim.run); });
+  return claims;
+}
+
+}  // namespace
+
+FairShares::FairShares(const Ledger& ledger, const OpenVersions& versions, const Room& room,
+                       const std::string* asking)
+    : overdraft_(room.limit / 64) {
+  // Nobody waits then, and a step must not take time for each of many tiny runs.
+  if (asking == nullptr && room.used() + room.wanted < room.limit / 8) return;
+  const std::vector<RoomClaim> claims = claims_of(ledger, versions, asking);
+  std::uint64_t undivided = room.half();
+  for (std::size_t others = claims.size(); const RoomClaim& claim : claims) {
+    const std::uint64_t share = undivided / others--;
+    if (claim.need() > share || others == 0) {
+      large_ones_drain_ |= claim.unpersisted > 0 || claim.commits;
+      undivided -= share;
+      continue;
+    }
+    const std::uint64_t allotted = std::clamp(2 * claim.expected, claim.need(), share);
+    undivided -= allotted;
+    kept_ += allotted - claim.held();
+    modest_[claim.run] = {share - claim.held(), allotted - claim.held()};
+  }
+}
+
+std::uint64_t FairShares::kept_from(std::string_view run) const {
+  const auto own = modest_.find(run);
+  return kept_ - (own != modest_.end() ? own->second.kept : 0);
+}
+
+std::uint64_t FairShares::offer(std::string_view run, std::uint64_t free) const {
+  const auto own = modest_.find(run);
+  if (own == modest_.end()) return 0;
+  return std::min(free, std::clamp(less(free, kept_from(run)), own->second.kept, own->second.left));
+}
+
+void FairShares::note_grant(std::string_view run, std::uint64_t bytes) {
+  const auto own = modest_.find(run);
+  if (own == modest_.end()) return;
+  Share& share = own->second;
+  kept_ -= std::min(share.kept, bytes);
+  share = {less(share.left, bytes), less(share.kept, bytes)};
+}
+
+}  // namespace cairn::commit

@@ -1,0 +1,87 @@
+#include "commit/room/quota_room.hpp"
+
+#include "base/units.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// The blocked version may wait if others under its quota will drain, or may yet finish. One of its own job
+// that stands still is likely to wait for it.
+Victim break_quota_deadlock(const CoordinatorState& state, const Line& line, const OpenVersion& blocked,
+                            const Quota& quota) {
+  if (committed_usage(state.ledger, quota).buffer_bytes > 0) return std::nullopt;
+  const OpenVersion* last = &blocked;
+  for (const OpenVersion* other : line) {
+    if (other->room() == 0 || !covers(quota.prefix, other->record.run)) continue;
+    const bool writes = !other->finished() && (other->record.job != blocked.record.job ||
+                                               other->grew_within(finishing_grace, state.now));
+    if (!other->quota && (writes || will_commit(state.ledger, *other))) return std::nullopt;
+    last = other;
+  }
+  return {{last->record.txn, fmt::format("with the other open versions it would pass {}; save fewer at once",
+                                         name_buffer_quota(quota))}};
+}
+
+}  // namespace
+
+QuotaRoom::QuotaRoom(const Ledger& ledger, const OpenVersions& versions) : ledger_(ledger) {
+  for (const auto& [txn, version] : versions.all()) note_grant(version.record.run, version.room());
+}
+
+QuotaRoom::Left QuotaRoom::left(const std::string& run, bool newcomer) const {
+  Left least;
+  for (const Quota* quota : quotas_over(ledger_, run)) {
+    if (!quota->buffer_bytes) continue;
+    if (newcomer && blocking_.contains(quota)) return {0, quota};
+    const auto open = open_.find(quota);
+    const std::uint64_t bytes = less(*quota->buffer_bytes, committed_usage(ledger_, *quota).buffer_bytes +
+                                                               (open != open_.end() ? open->second : 0));
+    if (bytes < least.bytes) least = {bytes, quota};
+  }
+  return least;
+}
+
+QuotaRoom::Left QuotaRoom::most(const std::string& run) const {
+  Left least;
+  for (const Quota* quota : quotas_over(ledger_, run)) {
+    if (quota->buffer_bytes && *quota->buffer_bytes < least.bytes) least = {*quota->buffer_bytes, quota};
+  }
+  return least;
+}
+
+void QuotaRoom::note_grant(const std::string& run, std::uint64_t bytes) {
+  for (const Quota* quota : quotas_over(ledger_, run)) open_[quota] += bytes;
+}
+
+Victim find_past_quota(const CoordinatorState& state, const OpenVersions& versions, const Line& line) {
+  if (state.ledger.quotas().empty()) return std::nullopt;
+  const QuotaRoom quotas(state.ledger, versions);
+  for (const OpenVersion* version : line) {
+    const Record& record = version->record;
+    if (const Status full = check_archive_quotas(state.ledger, record.run, version->stored); !full.ok())
+      return {{record.txn, full.message}};
+    if (const auto most = quotas.most(record.run);
+        version->ranks.room() + version->ranks.shortfall() > most.bytes) {
+      return {{record.txn, fmt::format("with its parity it can never fit in {}; write less or have it raised",
+                                       name_buffer_quota(*most.quota))}};
+    }
+  }
+  for (const OpenVersion* version : line) {
+    if (!version->quota) continue;
+    const TxnId txn = version->record.txn;
+    const Quota& quota = *version->quota;
+    if (version->options.when_full == WhenFull::refuse) {
+      return {
+          {txn, fmt::format("{} is full of data that is not yet persisted; try again when that has drained",
+                            name_buffer_quota(quota))}};
+    }
+    if (version->record.times.room_wait > version->options.room_wait) {
+      return {{txn, fmt::format("{} stayed full for {}; see `cairn du`", name_buffer_quota(quota),
+                                format_duration(version->options.room_wait))}};
+    }
+    if (Victim victim = break_quota_deadlock(state, line, *version, quota)) return victim;
+  }
+  return std::nullopt;
+}
+
+}  // namespace cairn::commit
