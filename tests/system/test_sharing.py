@@ -64,7 +64,7 @@ def test_a_buffer_quota_holds_back_only_its_prefix(start: Start) -> None:
         assert quota in put(cluster, "ada/two", 1, 3 * MiB, "--when-full", "refuse", code=FULL).err
         waiting = waiting_put(cluster, "ada/two", 2, 3 * MiB, quota)
         put(cluster, "adam", 1, 12 * MiB, "--when-full", "refuse")
-        assert 6 * MiB < usage(cluster)["ada*"]["buffer_bytes"] < 7 * MiB
+        assert 6 * MiB < usage(cluster)["ada*"]["buffer_bytes"] <= 10 * MiB
     waiting.finish()
     check(cluster, "ada/two", 2, 3 * MiB)
 

@@ -33,6 +33,8 @@ class DrainMeter {
   bool all_sent(std::uint64_t stored_bytes) const { return under_way_ >= stored_bytes; }
   /// Whether the last few seconds have kept up half of the usual rate.
   bool link_is_full() const;
+  /// For how long it has had work, and has not moved.
+  Millis standstill() const { return now_.at - moved_; }
   /// Whether uploads have failed after sending bytes, and no others have yet made up for them.
   bool wasteful() const { return undone_ > 0; }
 

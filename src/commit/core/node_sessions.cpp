@@ -191,7 +191,9 @@ std::uint64_t NodeSessions::capacity_of(const std::vector<NodeId>& nodes, const 
   for (const Node& node : nodes_) largest = std::max(largest, node.facts.capacity_bytes);
   std::vector<SizedNode> sizes = sized(nodes);
   for (SizedNode& node : sizes) {
-    if (impaired(node.id)) node.bytes = largest;
+    const NodeFacts& facts = nodes_[node.id].facts;
+    const bool unknown = facts.capacity_bytes == 0 || facts.out_of_space || facts.disk_failed;
+    if (impaired(node.id) && unknown) node.bytes = largest;
   }
   return best_use(std::move(sizes), domains).bytes;
 }

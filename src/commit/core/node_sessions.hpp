@@ -44,8 +44,8 @@ class NodeSessions {
   bool any_waits_to_evict() const {
     return std::ranges::any_of(up_nodes(), [this](NodeId node) { return facts(node).evicting.waits; });
   }
-  /// The room that stripes over these domains can fill on those nodes. One that is down or out of space is
-  /// taken to be as large as the largest.
+  /// The room that stripes over these domains can fill on those nodes. One that is down counts with its last
+  /// size, or else like the largest, as does one that is out of space.
   std::uint64_t capacity_of(const std::vector<NodeId>& nodes, const Domains& domains) const;
   std::uint64_t live_capacity() const;
   /// With a node down, stripes may be narrower and so fill more.

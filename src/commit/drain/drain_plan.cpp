@@ -1,5 +1,7 @@
 #include "commit/drain/drain_plan.hpp"
 
+#include <ranges>
+
 #include "commit/drain/overtaking.hpp"
 #include "commit/protocol/timing.hpp"
 
@@ -7,6 +9,8 @@ namespace cairn::commit {
 namespace {
 
 constexpr std::size_t most_draining = 4;
+// Runs that drain side by side all end late, so few of like size do.
+constexpr std::size_t most_like_runs = 4;
 constexpr std::size_t most_small_draining = 8;
 constexpr std::size_t most_tried_drains = 64;
 constexpr std::size_t most_passed_over = 256;
@@ -38,7 +42,8 @@ void DrainPlan::collect() {
 
 void DrainPlan::advance(bool repairing) {
   clearance_.collect((checked_ || behind_) && !state_.halted());
-  if (state_.halted()) return draining_.clear();
+  if (state_.halted()) return pauses_.end(), draining_.clear();
+  probe_.advance(meter_.standstill());
   if (!begun_) {
     begun_.emplace();
     for (const auto& [order, txn] : state_.ledger.unpersisted()) begun_->insert(txn);
@@ -101,6 +106,27 @@ bool DrainPlan::take_older_archive() {
   return takes_older_ = behind_;
 }
 
+// In commit order. A long backlog is not walked, but it hides no other run's oldest version.
+std::vector<const Record*> DrainPlan::next_to_drain() const {
+  const Ledger& ledger = state_.ledger;
+  std::vector<const Record*> next;
+  for (const auto& [order, txn] : ledger.unpersisted()) {
+    if (!drained_.contains(txn)) next.push_back(&ledger.at(txn));
+    if (next.size() > draining_.size() + most_passed_over) break;
+  }
+  if (next.size() + drained_.size() == ledger.unpersisted().size()) return next;
+  std::map<std::uint64_t, const Record*> later;
+  const auto add = [&](TxnId txn) {
+    const Record& record = ledger.at(txn);
+    if (record.order > next.back()->order && !drained_.contains(txn)) later[record.order] = &record;
+  };
+  for (const auto& [txn, spread] : draining_) add(txn);
+  for (const auto& [run, txns] : ledger.unpersisted_by_run() | std::views::take(most_passed_over))
+    add(txns.begin()->second);
+  std::ranges::copy(later | std::views::values, std::back_inserter(next));
+  return next;
+}
+
 void DrainPlan::drain_data(bool repairing) {
   const auto settled = [this](TxnId txn) { return state_.ledger.at(txn).state != State::committed; };
   std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
@@ -111,9 +137,9 @@ void DrainPlan::drain_data(bool repairing) {
   std::erase_if(held_, [this](TxnId txn) { return !draining_.contains(txn); });
   giving_way_ = giving_way(state_.ledger, unreadable());
 
-  // A large version starts when the one before nears its end, but is held while that one fills the archive's
-  // link. So the link stays full, and the version that frees room first has it alone. Small ones cost only
-  // round trips, so they go side by side in a lane of their own.
+  // Each run has a lane. In it, a large version starts when the one before nears its end, but is held while
+  // that one fills the archive's link. So the link stays full, and the version that frees room first has all
+  // of its run's share. Small ones cost only round trips, so they go side by side in one lane for all runs.
   struct Lane {
     std::size_t places;
     bool open = true;
@@ -126,17 +152,24 @@ void DrainPlan::drain_data(bool repairing) {
   // Those that fail may all be unreadable, which only a later one's success can show.
   const bool tries_more = draining_.size() >= most_draining && draining_.size() < most_tried_drains &&
                           state_.roster.map().down_nodes().size() > 1;
-  Lane large{most_draining};
+  std::map<std::string_view, Lane> lanes;
   Lane small{most_small_draining};
-  std::size_t passed_over = 0;
-  for (const auto& [order, txn] : state_.ledger.unpersisted()) {
-    if (drained_.contains(txn)) continue;
-    const Record& record = state_.ledger.at(txn);
+  // The sizes of the versions that lead their lanes. One does not wait for those of over twice its own.
+  std::vector<std::uint64_t> leading;
+  const auto has_turn = [&](std::uint64_t bytes) {
+    return std::cmp_less(
+        std::ranges::count_if(leading, [&](std::uint64_t other) { return other / 2 <= bytes; }),
+        most_like_runs);
+  };
+  std::vector<const Record*> uploading;
+  for (const Record* next : next_to_drain()) {
+    const Record& record = *next;
+    const TxnId txn = record.txn;
     const bool is_small = record.totals.stored_bytes <= small_drain_bytes;
-    Lane& lane = is_small ? small : large;
+    Lane& lane = is_small ? small : lanes.try_emplace(record.run, Lane{most_draining}).first->second;
+    const bool leads = !is_small && lane.places == most_draining;
     if (!draining_.contains(txn)) {
-      lane.open &= lane.places > 0;
-      if (!lane.open && ++passed_over > most_passed_over) break;
+      lane.open &= lane.places > 0 && (!leads || has_turn(record.totals.stored_bytes));
       if (!lane.open) continue;
       start_draining(record, lane.holds);
     }
@@ -149,17 +182,31 @@ void DrainPlan::drain_data(bool repairing) {
     } else if (spread.trouble().code != Errc::lost && !giving_way_.contains(txn)) {
       const bool well = spread.trouble().ok();
       lane.places -= lane.places > 0 && (well || !tries_more) ? 1 : 0;
+      if (leads && lane.places < most_draining) leading.push_back(record.totals.stored_bytes);
+      if (well && !held_.contains(txn)) uploading.push_back(&record);
       if (is_small) continue;
       lane.bytes += record.totals.stored_bytes;
+      const std::uint64_t bytes = lane.bytes + sent_beside(record.run, lane.bytes);
       const bool needs_link =
-          well && !(meter_.all_sent(lane.bytes) && spread.mostly_done()) && meter_.link_is_full();
-      const bool ending =
-          (spread.mostly_done() || (spread.all_started() && meter_.nearly_sent(lane.bytes))) &&
-          !(needs_link && meter_.pace().time_for(lane.bytes) > time_to_gather);
+          well && !(meter_.all_sent(bytes) && spread.mostly_done()) && meter_.link_is_full();
+      const bool ending = (spread.mostly_done() || (spread.all_started() && meter_.nearly_sent(bytes))) &&
+                          !(needs_link && meter_.pace().time_for(bytes) > time_to_gather);
       lane.open &= !held_.contains(txn) && (!well || ending);
       lane.holds |= needs_link;
     }
   }
+  pauses_.advance(uploading, meter_.pace().bytes_per_s);
+}
+
+// The nodes report one sum for all runs, and each of the others may send as much meanwhile.
+std::uint64_t DrainPlan::sent_beside(const std::string& run, std::uint64_t bytes) const {
+  std::uint64_t sent = 0;
+  for (const auto& [txn, spread] : draining_) {
+    const Record& other = state_.ledger.at(txn);
+    if (other.run != run && !held_.contains(txn) && spread.trouble().ok())
+      sent += std::min(other.totals.stored_bytes, bytes);
+  }
+  return sent;
 }
 
 void DrainPlan::start_draining(const Record& record, bool held) {
@@ -172,12 +219,15 @@ void DrainPlan::start_draining(const Record& record, bool held) {
     if (std::exchange(awaited->second, is_awaited(txn))) failing_.insert(txn);
     const auto spread = draining_.find(txn);
     doubted |= spread != draining_.end() && spread->second.has_failed_with(Errc::corrupt);
-    return DrainTask{{.root = portion.root, .stretch = portion.stretch},
-                     portion.part,
-                     portion.parts,
-                     held_.contains(txn),
-                     (fresh && untried) || doubted,
-                     state_.ledger.cluster().log_position};
+    const std::string& run = state_.ledger.at(txn).run;
+    return DrainTask{.portion = {.root = portion.root, .stretch = portion.stretch},
+                     .share = portion.part,
+                     .shares = portion.parts,
+                     .held = held_.contains(txn),
+                     .first_try = (fresh && untried) || doubted,
+                     .log_end = state_.ledger.cluster().log_position,
+                     .lane = std::hash<std::string>()(run),
+                     .beside = sent_beside(run, 1) > 0};
   };
   draining_.try_emplace(record.txn, record, state_.roster.up_nodes().size(), make);
 }

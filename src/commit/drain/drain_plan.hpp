@@ -1,8 +1,11 @@
-// Moves committed versions to the archive: data first, in commit order, then the manifest into the log.
+// Moves committed versions to the archive: data first, each run's in commit order, then the manifest into the
+// log.
 #pragma once
 
 #include "commit/core/drain_meter.hpp"
 #include "commit/core/state.hpp"
+#include "commit/drain/archive_probe.hpp"
+#include "commit/drain/drain_pauses.hpp"
 #include "commit/drain/eviction_leases.hpp"
 #include "commit/drain/log_repair.hpp"
 #include "commit/drain/pack_audit.hpp"
@@ -23,7 +26,7 @@ class DrainPlan {
   void pass(Millis elapsed) { meter_.pass(elapsed, !state_.ledger.unpersisted().empty()); }
   DrainPace pace() const;
   /// Whether the archive neither takes data nor shows it, so that nodes can evict nothing.
-  bool in_outage() const { return pace().stalled && clearance_.any_stuck(); }
+  bool in_outage() const { return pace().stalled && (clearance_.any_stuck() || probe_.unanswered()); }
   /// Whether this term has read the log to its end, or has tried and failed.
   bool tried_archive() const { return checked_ || archive_failed_; }
   bool checked() const { return checked_; }
@@ -40,6 +43,8 @@ class DrainPlan {
  private:
   void drain_data(bool repairing);
   void start_draining(const Record& record, bool held);
+  std::uint64_t sent_beside(const std::string& run, std::uint64_t bytes) const;
+  std::vector<const Record*> next_to_drain() const;
   bool is_awaited(TxnId txn) const;
   std::set<TxnId> unreadable() const;
   void check_borrowed();
@@ -56,6 +61,8 @@ class DrainPlan {
   std::optional<std::set<TxnId>> begun_;
   std::set<TxnId> unchecked_;  ///< Those of them whose borrowed packs have yet to be checked.
   DrainMeter meter_;
+  DrainPauses pauses_{state_};
+  ArchiveProbe probe_{state_};
 
   LogRepair log_repair_;
   PackAudit pack_audit_;

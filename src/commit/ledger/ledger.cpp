@@ -174,6 +174,8 @@ void Ledger::index(const Record& record) {
       run.own_usage.buffer_bytes -= old.totals.footprint;
       run.own_usage.draining_bytes -= old.totals.stored_bytes;
       unpersisted_.erase(old.order);
+      unpersisted_by_run_[old.run].erase(old.order);
+      if (unpersisted_by_run_[old.run].empty()) unpersisted_by_run_.erase(old.run);
       unpersisted_totals_.footprint -= old.totals.footprint;
       unpersisted_totals_.stored_bytes -= old.totals.stored_bytes;
     }
@@ -209,6 +211,7 @@ void Ledger::index(const Record& record) {
     run.own_usage.buffer_bytes += record.totals.footprint;
     run.own_usage.draining_bytes += record.totals.stored_bytes;
     unpersisted_[record.order] = record.txn;
+    unpersisted_by_run_[record.run][record.order] = record.txn;
     unpersisted_totals_.footprint += record.totals.footprint;
     unpersisted_totals_.stored_bytes += record.totals.stored_bytes;
   } else if (record.published < record.revision) {

@@ -57,6 +57,9 @@ class Ledger {
 
   /// Committed versions by commit order, which within a run is ID order.
   const std::map<std::uint64_t, TxnId>& unpersisted() const { return unpersisted_; }
+  const std::map<std::string, std::map<std::uint64_t, TxnId>>& unpersisted_by_run() const {
+    return unpersisted_by_run_;
+  }
   const Totals& unpersisted_totals() const { return unpersisted_totals_; }
   /// Persisted, lost or pruned versions with a change that the archive lacks.
   const std::set<TxnId>& unpublished() const { return unpublished_; }
@@ -123,6 +126,7 @@ class Ledger {
   std::map<std::string, Run> runs_;
   std::multimap<std::string, std::string> spellings_;
   std::map<std::uint64_t, TxnId> unpersisted_;
+  std::map<std::string, std::map<std::uint64_t, TxnId>> unpersisted_by_run_;
   Totals unpersisted_totals_;
   std::set<TxnId> unpublished_;
   std::map<std::uint64_t, TxnId> losses_;

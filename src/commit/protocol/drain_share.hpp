@@ -6,6 +6,9 @@
 
 namespace cairn::commit {
 
+/// A node uploads this many packs at once, however slow the archive is.
+constexpr unsigned few_packs = 4;
+
 /// Its segments, in order.
 using Pack = std::vector<format::SegmentRef>;
 

@@ -7,7 +7,7 @@ void TransferWindow::run(std::uint64_t bytes, Owner owner, Transfer transfer) {
   if (backlog_ == 0) delay_.reset();
   backlog_ += bytes;
   ++queued_;
-  queue_.push(owner, {bytes, std::move(transfer)});
+  queue_.push(owner, {bytes, owner, std::move(transfer)});
   start_those_that_fit();
 }
 
@@ -25,6 +25,7 @@ void TransferWindow::perform(const Queued& queued) {
   });
   const std::lock_guard lock(mutex_);
   --running_;
+  running_for_.erase(running_for_.find(queued.owner));
   backlog_ -= queued.bytes;
   running_bytes_ -= queued.bytes;
   window_used_ -= std::min(queued.bytes, stream_bytes);
@@ -48,11 +49,18 @@ bool TransferWindow::fits(std::uint64_t bytes) const {
          window_used_ + std::min(bytes, stream_bytes) <= stream_bytes + arrived_bytes_;
 }
 
+// In plain turns, the owner of the longest transfers would come to have most of the streams.
+const TransferWindow::Queued& TransferWindow::next_in_turn() {
+  while (running_for_.count(queue_.next_owner()) * queue_.owners() > running_) queue_.pass_turn();
+  return queue_.next();
+}
+
 void TransferWindow::start_those_that_fit() {
   forget_old_arrivals();
-  while (!queue_.empty() && fits(queue_.next().bytes)) {
+  while (!queue_.empty() && fits(next_in_turn().bytes)) {
     --queued_;
     ++running_;
+    running_for_.insert(queue_.next_owner());
     running_bytes_ += queue_.next().bytes;
     window_used_ += std::min(queue_.next().bytes, stream_bytes);
     streams_.run([this, queued = queue_.pop()] { perform(queued); });

@@ -9,9 +9,10 @@
 
 namespace cairn::node {
 
-/// Runs the owners' transfers in turn. The window is what has moved in the last half second, or in two of the
-/// archive's delays if that is longer. So it grows with each round trip until the archive is the limit, and a
-/// slow archive gets few streams, which all keep moving and leave room for small reads. Safe on many threads.
+/// Gives the owners equally many streams. The window is what has moved in the last half second, or in two of
+/// the archive's delays if that is longer. So it grows with each round trip until the archive is the limit,
+/// and a slow archive gets few streams, which all keep moving and leave room for small reads. Safe on many
+/// threads.
 class TransferWindow {
  public:
   /// A transfer takes at most this much of the window, and a window is never smaller.
@@ -40,6 +41,7 @@ class TransferWindow {
  private:
   struct Queued {
     std::uint64_t bytes;
+    Owner owner;
     Transfer transfer;
   };
 
@@ -48,6 +50,7 @@ class TransferWindow {
   void forget_old_arrivals();
   Millis span() const;
   bool fits(std::uint64_t bytes) const;
+  const Queued& next_in_turn();
   void start_those_that_fit();
 
   const Shape shape_;
@@ -60,6 +63,7 @@ class TransferWindow {
   /// The shortest time to a transfer's first progress since there was last none.
   std::optional<Millis> delay_;
   unsigned running_ = 0;
+  std::multiset<Owner> running_for_;
   std::uint64_t running_bytes_ = 0;
   std::uint64_t window_used_ = 0;
   Pool streams_;

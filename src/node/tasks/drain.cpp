@@ -31,12 +31,28 @@ void drop_those_stored(Resources& node, Background& looks, std::vector<Pack>& pa
 
 }  // namespace
 
+void UploadPauses::pause(const commit::PauseTask& task, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  paused_.merge(std::multiset(task.txns.begin(), task.txns.end()));
+  ended_.wait_for(lock, stop, std::min(task.time, upload_patience / 2), [] { return false; });
+  for (const TxnId txn : task.txns) paused_.erase(paused_.find(txn));
+  ended_.notify_all();
+}
+
+void UploadPauses::await_end(TxnId txn, const std::stop_token& stop) {
+  std::unique_lock lock(mutex_);
+  ended_.wait(lock, stop, [&] { return !paused_.contains(txn); });
+}
+
 void Uploads::send(Resources& node, client::SegmentReader& reader, const std::vector<Pack>& packs,
-                   const std::stop_token& stop, const std::function<void(const Pack&)>& stored) {
+                   const std::stop_token& stop, const std::function<void(const Pack&)>& stored, Owner lane) {
   const auto upload = [&](const Pack& pack, const TransferWindow::Progress& progress) {
     const auto open = [&] {
       const auto parts = std::make_shared<PackReader>(node.links(), reader, memory_, pack, stop);
-      return [parts] { return parts->next(); };
+      return [&, parts] {
+        pauses_.await_end(pack.front().id.pack.txn, stop);
+        return parts->next();
+      };
     };
     const auto sent = [&](std::uint64_t bytes) { progress(bytes - std::min(bytes, archive::unseen_bytes)); };
     check_stop(stop);
@@ -52,7 +68,7 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
   Status trouble;
   const auto left = std::make_shared<std::latch>(std::ssize(packs));
   for (std::size_t i = 0; i < packs.size(); ++i) {
-    window_.run(sizes[i], Owner::none, [&, i, left](const TransferWindow::Progress& progress) {
+    window_.run(sizes[i], lane, [&, i, left](const TransferWindow::Progress& progress) {
       if (!failed.test()) {
         const auto result = attempt([&] { upload(packs[i], progress); });
         if (!result.ok()) {
@@ -83,7 +99,10 @@ void drain(Resources& node, Drains& drains, const commit::DrainTask& task, const
     const std::stop_callback cancelled(stop, [ended = hold]() mutable { ended.request_stop(); });
     sleep_for(longest_hold, hold.get_token());
   }
-  drains.large.send(node, reader, packs, stop);
+  // To take turns, it would first have to wait for the end of another run's pack, which may be far longer.
+  if (task.beside && packs.size() <= commit::few_packs)
+    return Uploads(limits::segment_bytes, commit::few_packs, drains.pauses).send(node, reader, packs, stop);
+  drains.large.send(node, reader, packs, stop, [](const Pack&) {}, Owner{task.lane});
 }
 
 }  // namespace cairn::node

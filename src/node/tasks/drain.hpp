@@ -1,36 +1,55 @@
 // A node's part in moving versions to the archive.
 #pragma once
 
+#include <condition_variable>
+
 #include "commit/protocol/drain_share.hpp"
 #include "node/common/background.hpp"
 #include "node/common/transfer_window.hpp"
 
 namespace cairn::node {
 
+/// Holds the uploads of some versions still. Safe on many threads.
+class UploadPauses {
+ public:
+  void pause(const commit::PauseTask& task, const std::stop_token& stop);
+  void await_end(TxnId txn, const std::stop_token& stop);
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any ended_;
+  std::multiset<TxnId> paused_;
+};
+
 /// Uploads that share some memory and a window. Safe on many threads.
 class Uploads {
  public:
-  Uploads(std::size_t memory_bytes, unsigned most_streams)
-      : memory_(memory_bytes), window_({.least_streams = 4, .most_streams = most_streams}) {}
+  Uploads(std::size_t memory_bytes, unsigned most_streams, UploadPauses& pauses)
+      : pauses_(pauses),
+        memory_(memory_bytes),
+        window_({.least_streams = commit::few_packs, .most_streams = most_streams}) {}
 
   /// Reads the packs from either tier, uploads them, and tells `stored` of each, on any thread. Returns when
   /// none is under way. After one fails, the rest are skipped and its failure is thrown.
   void send(
       Resources& node, client::SegmentReader& reader, const std::vector<commit::Pack>& packs,
       const std::stop_token& stop,
-      const std::function<void(const commit::Pack&)>& stored = [](const commit::Pack&) {});
+      const std::function<void(const commit::Pack&)>& stored = [](const commit::Pack&) {},
+      Owner lane = Owner::none);
 
  private:
+  UploadPauses& pauses_;
   Budget memory_;
   TransferWindow window_;
 };
 
 /// What all of a node's drains share.
 struct Drains {
-  explicit Drains(std::size_t memory_bytes) : large(memory_bytes, 64) {}
+  explicit Drains(std::size_t memory_bytes) : large(memory_bytes, 64, pauses) {}
 
+  UploadPauses pauses;
   Uploads large;
-  Uploads small{4 * commit::small_drain_bytes, 4};
+  Uploads small{4 * commit::small_drain_bytes, 4, pauses};
   Background looks{1, 48};
 };
 

@@ -29,8 +29,8 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
     const Status status = result.ok() ? result.value().status : result.failure();
     if (!status.ok() && !source.stop_requested()) {
       watch_.doubt();
-      constexpr std::array names = {"index build", "repair", "drain",         "publication",
-                                    "sweep",       "audit",  "check of packs"};
+      constexpr std::array names = {"index build", "repair", "drain",          "publication",
+                                    "sweep",       "audit",  "check of packs", "pause"};
       spdlog::warn("{} failed: {}", names.at(task.index()), status.message);
     }
     done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
@@ -66,6 +66,10 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   if (const auto* build = std::get_if<commit::BuildTask>(&task)) return indexer_.build(*build, stop);
   if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
     return {.holdings = repair(node_, repairs_, *mend, stop)};
+  }
+  if (const auto* pause = std::get_if<commit::PauseTask>(&task)) {
+    drains_.pauses.pause(*pause, stop);
+    return {};
   }
   watch_.demand_usable();
   archive_.confirm_url({background_patience, stop});
