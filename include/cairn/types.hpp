@@ -169,9 +169,10 @@ struct Marks {
 struct Retention {
   std::uint64_t keep_last = 0;   ///< The newest this many fit ones, and the unfit among or after them.
   std::uint64_t keep_every = 0;  ///< Those whose step, or ID if they have no step, is a multiple of this.
+  Millis keep_within{0};         ///< Those that committed less than this long ago.
 
   bool operator==(const Retention& other) const {
-    return keep_last == other.keep_last && keep_every == other.keep_every;
+    return keep_last == other.keep_last && keep_every == other.keep_every && keep_within == other.keep_within;
   }
 };
 

@@ -28,14 +28,14 @@ unknown, 7 refused, 1 anything else.)";
 std::vector<Command> all_commands() {
   std::vector<Command> commands;
   for (const auto describe :
-       {up_command,         down_command,   init_command,    node_command,   add_command,
-        replace_command,    retire_command, wait_command,    put_command,    save_command,
-        restore_command,    exec_command,   outcome_command, get_command,    read_command,
-        history_command,    mount_command,  export_command,  newest_command, ls_command,
-        persist_command,    evict_command,  stage_command,   abort_command,  mark_command,
-        rewind_command,     prune_command,  retain_command,  verify_command, watch_command,
-        recover_command,    status_command, advise_command,  du_command,     quota_command,
-        credential_command, bench_command}) {
+       {up_command,      down_command,   init_command,       node_command,   add_command,
+        replace_command, retire_command, wait_command,       put_command,    save_command,
+        restore_command, exec_command,   outcome_command,    get_command,    read_command,
+        history_command, mount_command,  export_command,     newest_command, ls_command,
+        persist_command, evict_command,  stage_command,      abort_command,  mark_command,
+        rewind_command,  prune_command,  retain_command,     rm_command,     log_command,
+        verify_command,  watch_command,  recover_command,    status_command, advise_command,
+        du_command,      quota_command,  credential_command, bench_command}) {
     Command& command = commands.emplace_back(describe());
     command.parameters.push_back({"--config FILE", "The cluster's configuration [$CAIRN_CONFIG]"});
     if (std::ranges::none_of(command.parameters,

@@ -1,14 +1,17 @@
 #include "commit/answers.hpp"
 
 #include "base/text.hpp"
+#include "base/units.hpp"
 #include "commit/core/roll_back.hpp"
 #include "commit/ledger/absence_check.hpp"
 #include "commit/ledger/branch_check.hpp"
+#include "commit/ledger/deeds.hpp"
 #include "commit/ledger/lookups.hpp"
 #include "commit/ledger/permission.hpp"
 #include "commit/ledger/run_names.hpp"
 #include "commit/overview.hpp"
 #include "commit/protocol/validate.hpp"
+#include "commit/prune/removal.hpp"
 #include "commit/prune/retention.hpp"
 #include "commit/room/advice.hpp"
 #include "commit/room/archive_loss.hpp"
@@ -59,9 +62,14 @@ struct Answerer : Lookups {
   CoordinatorState& state;
   OpenVersions& versions;
   const Plans& plans;
-  const Turn& turn;
+  const Ask& ask;
 
   using Lookups::operator();
+
+  Actor asker() const { return actor_of(ledger, caller.id, ask.by); }
+  void log(const std::string& run, std::string action, std::optional<VersionId> version, std::string detail) {
+    state.ledger.save(run, Deed{std::move(action), version, std::move(detail), asker(), state.wall});
+  }
 
   Record known(TxnId txn) const {
     const Record* record = ledger.find(txn);
@@ -94,8 +102,9 @@ struct Answerer : Lookups {
   Answer operator()(const query::Reading& query) { return plans.readers.note(query), Answer{}; }
 
   Answer operator()(const query::NextId& query) {
+    if (const Status refusal = check_not_being_removed(ledger, query.run); !refusal.ok()) raise(refusal);
     // To abort is an order, which the late copy of a call must not give.
-    const bool in_turn = state.orders.use(serial::encode(std::pair(query.run, query.job)), turn);
+    const bool in_turn = state.orders.use(serial::encode(std::pair(query.run, query.job)), ask.turn);
     const NextChoice next = next_id(ledger, versions, query);
     if (!next.passed.empty() && !in_turn) return state.orders.send_back();
     for (const auto& [txn, reason] : next.passed) versions.abort(txn, Errc::aborted, reason);
@@ -106,6 +115,7 @@ struct Answerer : Lookups {
     const Record record = known(query.txn);
     if (record.state == State::open) {
       versions.abort(query.txn, Errc::aborted, query.reason);
+      log(record.run, "aborted", record.version, query.reason.substr(0, Actor::most_name_bytes));
     } else if (record.state != State::aborted) {
       fail(Errc::refused, "{} has committed, so it cannot be aborted; mark it unfit instead",
            name_of(record));
@@ -118,6 +128,10 @@ struct Answerer : Lookups {
     if (!record.readable()) fail(Errc::not_found, "{} is {}", name_of(record), name_of(record.state));
     if (query.marks.unfit.value_or(false)) mark_heirs_unfit(state, record);
     mark(state, query.txn, query.marks);
+    if (query.marks.unfit == !record.unfit)
+      log(record.run, "marked", record.version, record.unfit ? "fit" : "unfit");
+    if (query.marks.pinned == !record.pinned)
+      log(record.run, "marked", record.version, record.pinned ? "unpinned" : "pinned");
     return found(query.txn);
   }
 
@@ -139,7 +153,7 @@ struct Answerer : Lookups {
 
   Answer operator()(const query::PlanPrune& query) const {
     check_exists(ledger, query.run);
-    return plan_prune(ledger, query);
+    return plan_prune(ledger, query, state.date());
   }
 
   Answer operator()(const query::TakeOlderArchive&) {
@@ -150,15 +164,30 @@ struct Answerer : Lookups {
     return {};
   }
 
-  Answer operator()(const query::Prune& query) { return {.prune = prune_planned(state, query)}; }
+  Answer operator()(const query::Prune& query) { return {.prune = prune_planned(state, query, asker())}; }
+  Answer operator()(const query::PlanRemove& query) const {
+    return plan_removal(state, plans.admission, query);
+  }
+  Answer operator()(const query::Remove& query) {
+    return remove_planned(state, plans.admission, query, asker());
+  }
   Answer operator()(const query::GetRule& query) const { return {.rule = ledger.run(query.run).rule}; }
 
   Answer operator()(const query::SetRule& query) {
     check_run_name(query.run);
     if (query.rule.keep) check(*query.rule.keep);
-    if (query.rule.revision == ledger.run(query.run).rule.revision + 1)
+    if (const Status refusal = check_not_being_removed(ledger, query.run); !refusal.ok()) raise(refusal);
+    if (const Rule old = ledger.run(query.run).rule; query.rule.revision == old.revision + 1) {
       replace_rule(state, query.run, query.rule.keep);
+      if (query.rule.keep != old.keep) log(query.run, "set rule", {}, describe(query.rule.keep));
+    }
     return {.rule = ledger.run(query.run).rule};
+  }
+
+  Answer operator()(const query::Logged& query) const {
+    const std::uint64_t edition = query.edition.value_or(ledger.lasting().last_setting());
+    return {.next_id = edition,
+            .waits_for = edition <= ledger.cluster().logged_edition ? "" : "the archive's log"};
   }
 
   Answer operator()(const query::Advise& query) const {
@@ -170,7 +199,17 @@ struct Answerer : Lookups {
     return list_usage(ledger, versions, caller, query);
   }
   Answer operator()(const query::Quotas&) const { return {.quotas = quotas_for(ledger, caller)}; }
-  Answer operator()(const query::SetQuota& query) { return set_quota(state.ledger, query.quota), Answer{}; }
+  Answer operator()(const query::SetQuota& query) {
+    const Quota& quota = query.quota;
+    set_quota(state.ledger, quota);
+    const auto limit = [](std::optional<std::uint64_t> bytes) {
+      return bytes ? format_size(*bytes) : "no limit";
+    };
+    log("", "set quota", {},
+        fmt::format("{} has {} in the buffer, and {} in the archive", quote(quota.prefix),
+                    limit(quota.buffer_bytes), limit(quota.archive_bytes)));
+    return {};
+  }
 
   Answer operator()(const query::Enlist& query) { return enlist(state, query), Answer{}; }
   Answer operator()(const query::Retire& query) { return dismiss(state, versions, query.nodes), Answer{}; }
@@ -203,11 +242,23 @@ struct Answerer : Lookups {
   }
 
   Answer operator()(const query::Vouch& query) const { return vouch(ledger, query); }
-  Answer operator()(const query::SaveGrant& query) { return save_grant(state.ledger, query.grant), Answer{}; }
+  Answer operator()(const query::SaveGrant& query) {
+    const Grant& grant = query.grant;
+    const bool repeated = ledger.grants().contains(grant.id);
+    save_grant(state.ledger, grant);
+    const Actor issuer = actor_of(ledger, grant.issuer_id.value_or(caller.id), query.by);
+    if (!repeated)
+      state.ledger.save("", Deed{"issued", {}, "credential " + quote(grant.name), issuer, state.wall});
+    return {};
+  }
 
   Answer operator()(const query::Revoke& query) {
+    const auto before = ledger.grants();
     Answer answer = revoke(state.ledger, query, caller.id);
-    for (const Grant& grant : answer.grants) versions.revoked(grant.id);
+    for (const Grant& grant : answer.grants) {
+      versions.revoked(grant.id);
+      if (!before.at(grant.id).revoked) log("", "revoked", {}, "credential " + quote(grant.name));
+    }
     return answer;
   }
 };
@@ -231,7 +282,7 @@ std::optional<Answer> answer(CoordinatorState& state, OpenVersions& versions, co
     if (std::holds_alternative<query::Meet>(ask.query) && plans.meetings.hold(ticket, ask, lookups.caller))
       return std::nullopt;
     given = state.orders.pass(state.ledger, ask, [&] {
-      return std::visit(Answerer{lookups, state, versions, plans, ask.turn}, ask.query);
+      return std::visit(Answerer{lookups, state, versions, plans, ask}, ask.query);
     });
     for (Record& record : given.records) {
       if (record.state == State::open) show_progress(versions.all().at(record.txn), record);

@@ -19,6 +19,7 @@ struct Plans {
   const MembershipChanges& turnover;
   Meetings& meetings;
   Readers& readers;
+  const Admission& admission;
 };
 
 /// Answers a query from the ledger, and carries it out if it is an order and the asker may give it. The map

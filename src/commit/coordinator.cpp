@@ -5,6 +5,7 @@
 
 #include "commit/answers.hpp"
 #include "commit/protocol/timing.hpp"
+#include "commit/prune/removal.hpp"
 #include "commit/prune/retention.hpp"
 #include "commit/repair/decision.hpp"
 #include "commit/room/room.hpp"
@@ -180,6 +181,7 @@ void Coordinator::step() {
     for (const TxnId txn : decide(state_, versions_, repair_)) repair_.add(txn);
     share_room(state_, versions_);
     repair_.advance(versions_);
+    advance_removals(state_);
     apply_rules(state_, drain_.pack_audit());
     readers_.advance();
     sweep_.advance();
@@ -210,7 +212,7 @@ void Coordinator::tell_events() {
 }
 
 void Coordinator::answer_all() {
-  const Plans plans{drain_, repair_, sweep_, strays_, turnover_, meetings_, readers_};
+  const Plans plans{drain_, repair_, sweep_, strays_, turnover_, meetings_, readers_, admission_};
   const auto reply = [&](Ticket ticket, const Ask& ask, std::optional<Answer> given) {
     if (!given) given = answer(state_, versions_, plans, ticket, ask);
     if (!given) return;

@@ -108,7 +108,7 @@ void add_runs(Activity& activity, const CoordinatorState& state, const OpenVersi
               const StatusOptions& options, const Visible& shown) {
   std::vector<Cursor> runs;
   for (const auto& [name, run] : state.ledger.runs()) {
-    if (!run.attempts.empty() && shown(name)) runs.emplace_back(state.ledger, run);
+    if (state.ledger.exists(name) && shown(name)) runs.emplace_back(state.ledger, run);
   }
   activity.run_count = runs.size();
   const auto listed = std::min<std::ptrdiff_t>({std::ssize(runs), options.runs, most_runs});

@@ -77,6 +77,7 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
   demand(!book.halted || change.key == "cluster" || founding, "a halted catalog changes {}", change.key);
   // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
   if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/") ||
+      change.key.starts_with("deed/") || change.key.starts_with("edition/") ||
       change.key.starts_with("survivors/") || change.key.starts_with("starts/") ||
       change.key.starts_with("meeting/") || change.key.starts_with("reading/"))
     return;
@@ -84,7 +85,9 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
   if (change.key.starts_with("txn/")) {
     take_record(book, decode_stored<Record>(value));
   } else if (change.key.starts_with("run/")) {
-    take_owner(book, change.key.substr(4), decode_stored<commit::RunRecord>(value).owner);
+    const auto run = decode_stored<commit::RunRecord>(value);
+    take_owner(book, change.key.substr(4), run.owner);
+    take_removal(book, change.key.substr(4), run.removal != TxnId::none);
   } else if (change.key.starts_with("fence/") || change.key.starts_with("logged-fence/")) {
     book.fenced.insert(decode_stored<std::pair<std::string, std::string>>(value));
   } else if (change.key == "members") {
@@ -129,6 +132,10 @@ void Oracle::take_record(Book& book, const Record& record) {
     demand(book.owners[record.run] == record.job && !book.fenced.contains({record.run, record.job}),
            "job {} writes {} without owning the run", record.job, name_of(record));
   }
+  demand(!fresh || !book.removing.contains(record.run), "{} opens while its run is deleted", name_of(record));
+  demand(before.run == record.run || (book.removing.contains(before.run) && !record.readable() &&
+                                      before.published >= before.revision),
+         "{} is buried too soon", name_of(record));
   for (NodeId node = 0; fresh && node < book.members.size(); ++node) {
     if (!book.members[node].active()) shunned_[record.txn].insert(node);
   }
@@ -198,6 +205,13 @@ void Oracle::take_commit(Book& book, const Record& record) {
 
 void Oracle::take_prune(Book& book, const Record& record) {
   ++world_.counts["prunes"];
+  if (book.removing.contains(record.run)) {
+    for (const auto& [txn, other] : book.records) {
+      demand(other.run != record.run || !other.readable() || other.version >= record.version,
+             "P3: {} is deleted before version {}", name_of(record), other.version);
+    }
+    return;
+  }
   bool replaced = false;
   for (const auto& [txn, other] : book.records) {
     if (other.run != record.run) continue;
@@ -210,6 +224,19 @@ void Oracle::take_prune(Book& book, const Record& record) {
   replaced &= restart_point(book, record.run) != record.txn;
   demand(record.state == State::persisted && !record.pinned && replaced, "{} is pruned, but must be spared",
          name_of(record));
+}
+
+void Oracle::take_removal(Book& book, const std::string& run, bool removing) {
+  if (removing ? !book.removing.insert(run).second : book.removing.erase(run) == 0) return;
+  world_.trace("catalog: run {} is {}", run, removing ? "being deleted" : "deleted");
+  ++world_.counts[removing ? "deletions of runs begun" : "deletions of runs ended"];
+  for (const auto& [txn, record] : book.records) {
+    if (commit::given_name(record.run) != run) continue;
+    demand(record.state != State::open && record.state != State::committed,
+           "P4: {} is {} as its run is deleted", name_of(record), name_of(record.state));
+    demand(removing || (record.run != run && (record.revision == 0 || logged_.at(txn).run != run)),
+           "the name of a deleted run is free before the archive has buried {}", name_of(record));
+  }
 }
 
 void Oracle::deleting(SegmentNumber number) {
@@ -382,10 +409,18 @@ void Oracle::published(Incarnation incarnation, const commit::LogPayload& payloa
     // A publication may be repeated, or overtaken by a later one.
     if (logged_.contains(record.txn) && logged_.at(record.txn).revision >= record.revision) continue;
     for (const SegmentNumber number : world_.tiers.index(record.root).needed()) {
-      demand(record.state == State::lost || world_.tiers.segment(number).archived,
-             "P1: {} is published before its data", name_of(record));
+      demand(
+          record.state == State::lost || gone_for_good(record.txn) || world_.tiers.segment(number).archived,
+          "P1: {} is published before its data", name_of(record));
     }
+    const bool takes = record.state == State::pruned && !gone_for_good(record.txn);
     logged_[record.txn] = record;
+    std::optional<VersionId> newest;
+    for (const auto& [txn, other] : logged_) {
+      if (takes && other.run == record.run && other.readable())
+        newest = std::max(newest, std::optional(other.version));
+    }
+    demand(!newest || newest > record.version, "P3: the archive's newest goes back from {}", name_of(record));
   }
 }
 

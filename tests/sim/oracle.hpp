@@ -84,12 +84,14 @@ class Oracle {
     std::map<std::string, std::set<TxnId>> choices;
     std::map<std::string, Millis> all_unfit_until;  ///< By run.
     std::map<std::string, TxnId> picks;
+    std::set<std::string> removing;
   };
 
   void apply(Book& book, Incarnation incarnation, const catalog::Change& change);
   void take_record(Book& book, const commit::Record& record);
   void take_commit(Book& book, const commit::Record& record);
   void take_prune(Book& book, const commit::Record& record);
+  void take_removal(Book& book, const std::string& run, bool removing);
   void take_members(Book& book, const Membership& members);
   void check_racks(const commit::Record& record);
   void take_owner(Book& book, const std::string& run, const std::string& owner);

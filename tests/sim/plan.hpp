@@ -36,6 +36,9 @@ struct Plan {
     return {{std::to_string(node), 1}, {}, {}, std::to_string(node), std::to_string(node % racks)};
   }
 
+  /// Versions and whole runs are deleted, and the runs' names used again.
+  bool deletes() const { return !single_failure && storm.count() % 3 == 0; }
+
   /// One node fails once and nothing else goes wrong, so only a flawed version may be aborted.
   bool single_failure;
   bool changes;   ///< Nodes are added, replaced and retired meanwhile.

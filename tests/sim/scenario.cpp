@@ -93,7 +93,9 @@ class Scenario {
     const Millis end = world_.now() + plan.storm;
     Millis strike_at = world_.now() + random.between(0ms, plan.single_failure ? plan.storm / 2 : 1500ms);
     for (; world_.now() < end; advance()) {
+      if (plan.deletes()) delete_some();
       for (std::uint32_t run = 0; run < plan.runs; ++run) {
+        if (run == doomed_ && !random.percent(4)) continue;
         const auto busy = [&](const auto& job) { return job->run() == run && !job->over(); };
         if (std::ranges::none_of(world_.jobs, busy)) Job::launch(world_, {run});
       }
@@ -106,6 +108,22 @@ class Scenario {
         plan.single_failure ? faults_.fail_one_node() : faults_.strike();
         strike_at = plan.single_failure ? Millis::max() : strike_at + random.between(1ms, 2 * plan.fault_gap);
       }
+    }
+  }
+
+  // A doomed run's jobs end, and few start, some of them just as it is deleted.
+  void delete_some() {
+    Random& random = world_.random;
+    const std::uint32_t run = doomed_.value_or(random.below(world_.plan.runs));
+    const std::string name = World::run_name(run);
+    const VersionId newest = world_.oracle.newest(name).version;
+    if (newest == 0) return doomed_.reset();
+    try_to_remove(world_, name,
+                  random.percent(doomed_ ? 90 : 20) ? std::nullopt : std::optional(1 + random.below(newest)));
+    if (!random.percent(15)) return;
+    doomed_ = run;
+    for (const auto& job : world_.jobs) {
+      if (job->run() == run) job->kill(true);
     }
   }
 
@@ -182,6 +200,7 @@ class Scenario {
   Millis operator_at_{0};
   Millis served_at_{0};
   int tries_ = 0;
+  std::optional<std::uint32_t> doomed_;
   bool advised_ = false;
 };
 

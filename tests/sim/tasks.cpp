@@ -205,7 +205,9 @@ class Work : public std::enable_shared_from_this<Work> {
     const LogEntry own{task.incarnation, commit::encode_stored(task.payload)};
     demand(result_->position <= log.size(), "a publication would leave a gap in the log");
     if (result_->position == log.size()) {
-      if (!task.appends || (task.payload.records.empty() && task.payload.fences.empty())) return result_;
+      if (!task.appends ||
+          (task.payload.records.empty() && task.payload.fences.empty() && task.payload.lasting.empty()))
+        return result_;
       world_.oracle.published(task.incarnation, task.payload);
       log.push_back(own);
       return {};  // Reading it back may fail.
@@ -217,6 +219,8 @@ class Work : public std::enable_shared_from_this<Work> {
     if (result_->superseded) return result_;
     std::ranges::move(payload.records, std::back_inserter(result_->met));
     result_->fences.merge(payload.fences);
+    if (!payload.lasting.empty())
+      result_->edition = std::max(result_->edition, payload.lasting.back().edition);
     ++result_->position;
     return {};
   }

@@ -167,6 +167,14 @@ void browse(World& world) {
   }
 }
 
+void try_to_remove(World& world, const std::string& run, std::optional<VersionId> version) {
+  ask(world, world.user, query::PlanRemove{run, version}, [=, &world](const Answer& plan, Incarnation) {
+    if (!plan.records.empty())
+      ask(world, world.user, query::Remove{run, version, plan.records.front().txn},
+          [](const Answer&, Incarnation) {});
+  });
+}
+
 void recover_catalog(World& world, Node& node, bool in_vain) {
   if (!world.schedule.awake(node.process) || !world.tiers.archive_up) return;
   if (node.book().at(node.id).retired()) return;

@@ -14,6 +14,8 @@ void ask(World& world, Rank& rank, const commit::Query& query, const Coordinator
 
 /// Makes one query, mark or abort at random, and checks the answer.
 void browse(World& world);
+/// As `cairn rm`, but it gives up at the first obstacle.
+void try_to_remove(World& world, const std::string& run, std::optional<VersionId> version);
 
 /// Asks for advice on a size drawn at random, and checks the answer against the cluster's size. If `idle`,
 /// every node is up and nothing is open or unpersisted, so a version that fits may not be told to wait.

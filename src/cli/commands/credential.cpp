@@ -9,6 +9,7 @@
 #include "cli/common/waiting.hpp"
 #include "client/cluster/credential_protocol.hpp"
 #include "client/cluster/session.hpp"
+#include "client/launch/self.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -93,8 +94,10 @@ void issue(const Arguments& arguments) {
   {
     Cluster cluster(arguments);
     ClientConfig issued = cluster.config;
-    issued.secret = cluster.call(protocol::IssueCredential{grant});
+    issued.secret = cluster.call(protocol::IssueCredential{grant, client::own_actor()});
     write_file_durably(file, to_toml(issued));
+    // It is valid now. Giving it a moment to reach the archive lets it outlive the buffer too.
+    cluster.session.await_logged(2s);
   }
   print_line("Wrote {}, which its holder gives as CAIRN_CONFIG.", printable(file.string()));
 }
@@ -141,6 +144,14 @@ void revoke(const Arguments& arguments) {
       tell(fmt::format("also revoked {}, which goes back to {}", quote(ended.name), quote(name)));
   }
   spread(cluster, news, deadline);
+  // One who has revoked their own credential can ask no more.
+  if (grant.id != Credential::parse(cluster.config.secret).id &&
+      !cluster.session.await_logged(until(deadline))) {
+    fail(
+        Errc::unavailable,
+        "the credential is revoked, but the archive does not know yet, so the loss of the whole buffer could "
+        "undo that; run this command again to make sure");
+  }
 }
 
 std::string time_of(commit::WallTime time) { return fmt::format("{:%FT%TZ}", fmt::gmtime(time.count())); }

@@ -16,7 +16,10 @@ class Accounts {
   }
 
   std::vector<commit::Quota> quotas() { return session_.ask(commit::query::Quotas{}, patience_).quotas; }
-  void set(const commit::Quota& quota) { session_.ask(commit::query::SetQuota{quota}, patience_); }
+  void set(const commit::Quota& quota) {
+    session_.ask(commit::query::SetQuota{quota}, patience_);
+    session_.await_logged(2s);  // So that it outlives the buffer too.
+  }
 
   std::vector<commit::RunUsage> runs(const std::string& prefix) {
     std::vector<commit::RunUsage> all;

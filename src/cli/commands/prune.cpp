@@ -1,3 +1,4 @@
+#include "base/units.hpp"
 #include "cli/common/json.hpp"
 #include "cli/common/output.hpp"
 #include "cli/common/target.hpp"
@@ -10,18 +11,22 @@ namespace {
 const Parameter keep_last{"--keep-last N", "Keep the newest N fit versions that are not abandoned"};
 const Parameter keep_every{"--keep-every K",
                            "Keep the versions whose step, or ID if they have none, is a multiple of K"};
+const Parameter keep_within{"--keep-within TIME", "Keep the versions that committed less than this long ago"};
 
 std::optional<Retention> rule_of(const Arguments& arguments) {
   for (const std::string flag : {"--keep-last", "--keep-every"}) {
     if (arguments.number(flag) == 0) fail(Errc::invalid, "{} must be at least 1", flag);
   }
-  if (!arguments.has("--keep-last") && !arguments.has("--keep-every")) return std::nullopt;
-  return Retention{arguments.number("--keep-last").value_or(0), arguments.number("--keep-every").value_or(0)};
+  const Retention rule{arguments.number("--keep-last").value_or(0),
+                       arguments.number("--keep-every").value_or(0),
+                       arguments.duration("--keep-within", 1ms).value_or(0ms)};
+  return rule == Retention{} ? std::nullopt : std::optional(rule);
 }
 
 void prune(const Arguments& arguments) {
   const std::optional<Retention> rule = rule_of(arguments);
-  if (!rule) fail(Errc::invalid, "say what to keep, with --keep-last N, --keep-every K or both");
+  if (!rule)
+    fail(Errc::invalid, "say what to keep, with any of --keep-last N, --keep-every K and --keep-within TIME");
   const bool dry_run = arguments.has("--dry-run");
   const Run run = connect(arguments).run(*arguments.text("RUN"));
   const PruneReport report = with_progress("pruning", [&] { return run.prune(*rule, dry_run); });
@@ -57,21 +62,35 @@ void tell_spared(const Run& run, const Retention& rule) {
       left.value()));
 }
 
+void tell_unless_logged(const Run& run) {
+  if (!client::RunHandle::of(run).context->session.await_logged(2s))
+    tell("the rule is in force, but would be lost with the buffer until it has reached the archive");
+}
+
+Json json_of_rule(const Retention& rule) {
+  Json json{{"keep_last", rule.keep_last}, {"keep_every", rule.keep_every}};
+  if (rule.keep_within > 0ms) json["keep_within_s"] = std::chrono::duration<double>(rule.keep_within).count();
+  return json;
+}
+
 void retain(const Arguments& arguments) {
   const std::optional<Retention> wanted = rule_of(arguments);
-  if (wanted && arguments.has("--all")) fail(Errc::invalid, "--all contradicts --keep-last and --keep-every");
+  if (wanted && arguments.has("--all"))
+    fail(Errc::invalid, "--all contradicts --keep-last, --keep-every and --keep-within");
   const Run run = connect(arguments).run(*arguments.text("RUN"));
   const std::optional<Retention> rule = with_progress("asking", [&] {
     if (!wanted && !arguments.has("--all")) return run.retention();
     run.set_retention(wanted);
+    tell_unless_logged(run);
     return wanted;
   });
   if (wanted) tell_spared(run, *wanted);
 
-  if (arguments.has("--json"))
-    return print_json(rule ? Json{{"keep_last", rule->keep_last}, {"keep_every", rule->keep_every}} : Json());
+  if (arguments.has("--json")) return print_json(rule ? json_of_rule(*rule) : Json());
   if (!rule) return print_line("keeps every version");
   if (rule->keep_last > 0) print_line("keeps the last {} fit versions", rule->keep_last);
+  if (rule->keep_within > 0ms)
+    print_line("keeps the versions of the last {}", format_duration(rule->keep_within));
   if (rule->keep_every == 0) return;
   const commit::Rule stored = stored_rule(run);
   if (stored.counts_steps) {
@@ -89,7 +108,12 @@ void retain(const Arguments& arguments) {
 Command prune_command() {
   return {"prune",
           "Delete the versions that a rule does not keep",
-          {run_parameter, keep_last, keep_every, {"--dry-run", "Only say what would go"}, json_parameter},
+          {run_parameter,
+           keep_last,
+           keep_every,
+           keep_within,
+           {"--dry-run", "Only say what would go"},
+           json_parameter},
           {"cairn prune supernova --keep-last 3 --keep-every 100 --dry-run",
            "cairn prune supernova --keep-last 1"},
           prune};
@@ -98,7 +122,12 @@ Command prune_command() {
 Command retain_command() {
   return {"retain",
           "Show or set the rule by which the cluster keeps pruning a run",
-          {run_parameter, keep_last, keep_every, {"--all", "Keep every version from now on"}, json_parameter},
+          {run_parameter,
+           keep_last,
+           keep_every,
+           keep_within,
+           {"--all", "Keep every version from now on"},
+           json_parameter},
           {"cairn retain supernova --keep-last 3 --keep-every 100", "cairn retain supernova"},
           retain};
 }

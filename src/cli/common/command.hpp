@@ -92,6 +92,8 @@ Command mark_command();
 Command rewind_command();
 Command prune_command();
 Command retain_command();
+Command rm_command();
+Command log_command();
 Command verify_command();
 Command watch_command();
 Command recover_command();

@@ -2,6 +2,7 @@
 
 #include "client/launch/communicators.hpp"
 #include "client/launch/launcher.hpp"
+#include "client/launch/self.hpp"
 #include "client/read/version_reader.hpp"
 
 namespace cairn::client {
@@ -57,7 +58,8 @@ commit::Report RunHandle::report_of(const Participant& me) const {
           .origin = origin_of(me),
           .ticket = context->begun.ticket(name, me).value_or(0),
           .brief = brief,
-          .roots = roots_of(me.job, me.rank)};
+          .roots = roots_of(me.job, me.rank),
+          .user = me.rank == 0 || me.take_over ? own_user() : ""};
 }
 
 std::shared_ptr<VersionReader> RunHandle::reader_of(const commit::Record& record, bool restarting) const {

@@ -3,6 +3,7 @@
 
 #include "base/clock.hpp"
 #include "base/result.hpp"
+#include "commit/protocol/deed.hpp"
 #include "commit/protocol/grant.hpp"
 
 namespace cairn::protocol {
@@ -15,6 +16,7 @@ struct IssueCredential {
   static constexpr std::uint16_t type = 40;
   using Reply = std::string;
   commit::Grant grant;
+  commit::Actor by;
 };
 
 /// Tells a node at once of revocations that the catalog holds.

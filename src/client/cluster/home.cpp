@@ -6,6 +6,7 @@
 
 #include "base/interrupt.hpp"
 #include "base/units.hpp"
+#include "client/launch/self.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/protocol/validate.hpp"
 
@@ -16,12 +17,6 @@ constexpr Millis tick_period = 100ms;
 /// A large job's ranks beat more seldom, so that a home hears one in this time, up to a limit.
 constexpr Millis beat_spacing = 8ms;
 constexpr Millis longest_writer_beat = 1s;
-
-std::string host_name() {
-  std::array<char, HOST_NAME_MAX + 1> name{};
-  gethostname(name.data(), HOST_NAME_MAX);
-  return name.data();
-}
 
 // Once admitted, a writer heeds only verdicts on its own transaction: any other answers an older report.
 bool take_verdict(commit::Report& report, Standing& standing, const commit::Verdict& verdict) {
@@ -41,7 +36,7 @@ bool take_verdict(commit::Report& report, Standing& standing, const commit::Verd
 
 Home::Seat::Seat(Home& home, commit::Report report, std::function<void()> decided) : home_(home) {
   report.party = party_;
-  report.host = host_name();
+  report.host = own_host();
   commit::check_report(report);
   const std::lock_guard lock(home_.mutex_);
   report.date = home_.date_;

@@ -48,7 +48,9 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
                          const commit::LogPayload& payload, const archive::Patience& patience) {
   std::vector<commit::Record> fresh;
   std::ranges::copy_if(payload.records, std::back_inserter(fresh), [&](const commit::Record& record) {
-    return record.state == State::persisted || record.state == State::pruned;
+    // A sweep may be deleting the copy of one that is buried.
+    return record.state == State::persisted ||
+           (record.state == State::pruned && !commit::is_grave(record.run));
   });
   std::mutex mutex;
   Status unwritten;

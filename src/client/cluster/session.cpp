@@ -2,6 +2,8 @@
 
 #include "base/interrupt.hpp"
 #include "base/units.hpp"
+#include "client/cluster/poll.hpp"
+#include "client/launch/self.hpp"
 #include "commit/protocol/timing.hpp"
 
 namespace cairn::client {
@@ -48,13 +50,17 @@ commit::Answer Session::ask(const commit::Query& query, const Patience& patience
   const bool checked = seen && !std::holds_alternative<commit::query::Health>(query);
   const std::vector<commit::HighWater> marks = checked ? seen->marks() : std::vector<commit::HighWater>();
   commit::Turn turn;
+  const auto* meet = std::get_if<commit::query::Meet>(&query);
+  commit::Actor me =
+      meet != nullptr && meet->rank == 0 && meet->agenda.claims ? own_actor() : commit::Actor{};
   for (Retry retry(patience);;) {
     const NodeId node = contact();
     const Millis hold = std::min(until(held_until), commit::timing::longest_hold);
     const Wait wait{hold + std::clamp<Millis>(retry.left(), 500ms, 5s), retry.silence()};
     const Instant was_held = after(wait.silence + commit::timing::node_silence);
-    auto reply = await(links.start(
-        node, Lane::small, commit::Ask{query, links.map()->stamp, false, caller, marks, turn, hold}, wait));
+    auto reply = await(
+        links.start(node, Lane::small,
+                    commit::Ask{query, links.map()->stamp, false, caller, marks, turn, hold, me}, wait));
     if (!reply.ok()) {
       // A node that was silent from the start, or had no coordinator, would have failed the call sooner.
       if (hold > 0ms && Clock::now() > was_held) retry.renew();
@@ -74,6 +80,7 @@ commit::Answer Session::ask(const commit::Query& query, const Patience& patience
       if (turn.number != 0 && retry.left() == 0ms)
         retry.again({Errc::unavailable, "other orders keep overtaking this one"});
       turn = *answer.again_with;
+      me = own_actor();
       continue;
     }
     if (!answer.status.ok()) raise(answer.status);
@@ -82,6 +89,16 @@ commit::Answer Session::ask(const commit::Query& query, const Patience& patience
     }
     return std::move(answer);
   }
+}
+
+bool Session::await_logged(Millis limit) {
+  commit::query::Logged question;
+  return poll(limit, [&] {
+    auto answer = attempt([&] { return ask(question, {std::clamp<Millis>(limit, 500ms, 2s)}); });
+    if (answer.code() == Errc::unavailable) return false;
+    question.edition = answer.value().next_id;
+    return answer.value().waits_for.empty();
+  });
 }
 
 }  // namespace cairn::client

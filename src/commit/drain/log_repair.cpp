@@ -84,8 +84,12 @@ void LogRepair::fill(LogPayload& payload) {
     payload.doubted_gap = cluster.gap_in_doubt ? cluster.founded_over_gap : "";
   if (gap_ || has_revocations()) payload.revoked = revoked_in(state_.ledger);
   revocations_sent_ = payload.revoked.size();
-  if (gap_ && std::exchange(gap_->fences_due, false)) fences_.repeat_all();
-  copy_under_way_ = fences_.fill(payload) && copies();
+  if (gap_ && std::exchange(gap_->repeats_due, false)) {
+    fences_.repeat_all();
+    lasting_.repeat_all();
+  }
+  const bool has_all_keys = lasting_.fill(payload);
+  copy_under_way_ = fences_.fill(payload) && has_all_keys && copies();
   if (copy_under_way_) copy_records(payload);
 }
 
@@ -108,6 +112,7 @@ void LogRepair::appended() {
   renew_ = false;
   appended_at_ = state_.now;
   fences_.appended();
+  lasting_.appended();
   ClusterRecord cluster = state_.ledger.cluster();
   if (revocations_sent_ > cluster.revocations_logged) {
     cluster.revocations_logged = revocations_sent_;

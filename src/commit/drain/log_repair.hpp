@@ -1,11 +1,12 @@
 // Keeps the archive's log whole under a purge. It looks for entries that are gone, and then has every record
-// appended again, so that nothing before that copy is needed. It also sees that the log has every revocation
-// and fence.
+// appended again, so that nothing before that copy is needed. It also sees that the log has every revocation,
+// fence and lasting key.
 #pragma once
 
 #include "commit/core/state.hpp"
 #include "commit/drain/archive_review.hpp"
 #include "commit/drain/fence_log.hpp"
+#include "commit/drain/lasting_log.hpp"
 
 namespace cairn::commit {
 
@@ -18,7 +19,9 @@ class LogRepair {
   /// The log that the cluster goes on in is an older copy, or a new one.
   void take_older_log();
   /// Whether an entry should be appended even if no version has changed.
-  bool wants_entry() const { return renew_ || copies() || has_revocations() || fences_.wants_entry(); }
+  bool wants_entry() const {
+    return renew_ || copies() || has_revocations() || fences_.wants_entry() || lasting_.wants_entry();
+  }
   bool has_gap() const { return gap_.has_value(); }
   /// Adds what the next entry must repeat of earlier ones.
   void fill(LogPayload& payload);
@@ -38,12 +41,13 @@ class LogRepair {
     std::uint64_t copy_start = 0;  ///< No part of the copy is before this position.
     TxnId copied = TxnId::none;    ///< The records up to this one are in the log again.
     std::optional<TxnId> sent;     ///< The same if the entry under way arrives. Empty if it is the last.
-    bool fences_due = true;
+    bool repeats_due = true;
   };
 
   CoordinatorState& state_;
   ArchiveReview review_;
   FenceLog fences_{state_};
+  LastingLog lasting_{state_.ledger};
   TaskScheduler::Handle audit_;
   Millis audit_at_{0};
   std::string exposure_;

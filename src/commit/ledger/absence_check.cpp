@@ -32,7 +32,8 @@ bool awaits_archive(const Query& query) {
       []<class Question>(const Question&) {
         return asks_for_newest<Question> ||
                among<Question, query::AtStep, query::NextId, query::Runs, query::Mark, query::Lose,
-                     query::Abort, query::PlanPrune, query::Prune, query::GetRule, query::SetRule>;
+                     query::Abort, query::PlanPrune, query::Prune, query::PlanRemove, query::Remove,
+                     query::GetRule, query::SetRule>;
       },
       query);
 }

@@ -34,7 +34,7 @@ ArchivedCatalog::ArchivedCatalog(const Remains& remains)
 
 void ArchivedCatalog::check_answerable(const Query& query) {
   using namespace query;
-  if (is_one_of<Newest, AtStep, Next, Open, ByTxn, Versions, Runs>(query)) return;
+  if (is_one_of<Newest, AtStep, Next, Open, ByTxn, Versions, Runs, Deeds>(query)) return;
   refuse_without_cluster(is_one_of<Outcome>(query) ? "telling how an attempt ended" : "this request");
 }
 

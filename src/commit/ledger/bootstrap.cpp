@@ -27,11 +27,13 @@ void Remains::skip(std::uint64_t next) {
   const std::uint64_t first = std::max<std::uint64_t>(std::exchange(log_position, next), 1);
   if (first >= next) return;
   gap = Gap{first, next, archived.size()};
+  unbroken_from = next;
   places.clear();
 }
 
 void Remains::allow_for(const Survivors& survivors) {
   inherit(ancestors, survivors.ancestors);
+  if (survivors.log_position > log_position) unbroken_from = survivors.log_position;
   // A lost end of the log becomes a gap, which the new catalog then mends.
   log_position = std::max(log_position, survivors.log_position);
   if (!gap || gap->next > survivors.log_position) return;
@@ -47,6 +49,12 @@ Settled Remains::settled() const {
     if (!gap || place >= gap->records_before) txns.as_logged.insert(archived[place].txn);
   }
   return txns;
+}
+
+bool Remains::vouches_for(const std::string& key) const {
+  const auto found = lasting.find(key);
+  return found != lasting.end() && unlogged.log_has_its_end &&
+         found->second.made_at >= std::max({unbroken_from, log_start, gap ? gap->next : 0});
 }
 
 void Remains::take_unlogged(Unlogged found, const Survivors& survivors) {
@@ -110,6 +118,12 @@ void Remains::take(Incarnation incarnation, std::string_view payload, std::uint6
   revoked.merge(parsed.revoked);
   for (const Fence& fence : parsed.fences) fences[fence] = incarnation;
   for (const auto& [run, job] : parsed.owners) owners[run] = {job, incarnation};
+  for (LastingKey& key : parsed.lasting) {
+    LoggedKey& known = lasting[key.key];
+    if (std::tie(incarnation, parsed.made_at, key.edition) >
+        std::tie(known.incarnation, known.made_at, known.latest.edition))
+      known = {std::move(key), incarnation, parsed.made_at};
+  }
   log_start = std::max(log_start, parsed.whole_from);
   if (gap && gap->next <= log_start) gap.reset();
   if (gap) {
@@ -137,6 +151,7 @@ void Remains::forget_before_newcomer() {
   std::erase_if(last_revised, [this](const auto& revised) { return revised.second < void_below; });
   std::erase_if(fences, [this](const auto& fence) { return fence.second < void_below; });
   std::erase_if(owners, [this](const auto& owner) { return owner.second.second < void_below; });
+  std::erase_if(lasting, [this](const auto& key) { return key.second.incarnation < void_below; });
   unlogged.records.clear();
 }
 
@@ -227,6 +242,32 @@ void take_logged_fences(Ledger& ledger, const Remains& remains) {
     if ((run.record.owner.empty() || run.fenced.contains(run.record.owner)) && !run.fenced.contains(job))
       ledger.save(name, RunRecord{job});
   }
+}
+
+// Returns those of which the log has a later value than the adopted records.
+std::vector<LastingKey> later_in_log(const Ledger& ledger, const Remains& remains) {
+  std::vector<LastingKey> later;
+  for (const auto& [key, logged] : remains.lasting) {
+    if (std::pair(logged.incarnation, logged.latest.edition) >
+        std::pair(ledger.survivors().incarnation, ledger.lasting().edition_of(key)))
+      later.push_back(logged.latest);
+  }
+  return later;
+}
+
+// Returns the credentials that the log or the adopted records show as revoked.
+std::set<CredentialId> take_lasting_keys(Ledger& ledger, const Remains& remains) {
+  std::set<CredentialId> revoked = remains.revoked;
+  for (const auto& [id, grant] : ledger.grants()) {
+    if (grant.revoked) revoked.insert(id);
+  }
+  const std::vector<LastingKey> later = later_in_log(ledger, remains);
+  if (later.empty()) return revoked;
+  Survivors survivors = ledger.survivors();
+  survivors.behind = true;
+  ledger.save(std::move(survivors));
+  for (const LastingKey& key : later) ledger.save(key);
+  return revoked;
 }
 
 template <class Names>
@@ -395,8 +436,10 @@ std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& rem
 void found(Ledger& ledger, const Remains& remains, const Membership& members) {
   const std::set<std::string> given_up = restore_versions(ledger, remains);
   take_logged_fences(ledger, remains);
+  const std::set<CredentialId> revoked = take_lasting_keys(ledger, remains);
   fence_owners(ledger, remains.last_incarnation);
-  const std::vector<std::string> ruled = allow_for_lag(ledger, remains.revoked);
+  const std::vector<std::string> ruled =
+      allow_for_lag(ledger, revoked, [&](const std::string& key) { return remains.vouches_for(key); });
   // Of the adopted records and the log, the later says whether an earlier gap is still in doubt.
   const bool adopted_later = ledger.survivors().log_position >= remains.doubt_known_to;
   std::string gap = adopted_later ? ledger.cluster().founded_over_gap : remains.doubted_gap;

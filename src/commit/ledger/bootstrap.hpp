@@ -53,6 +53,13 @@ struct Remains {
   Ancestors ancestors;
   std::map<Fence, Incarnation> fences;                                ///< With who last logged each.
   std::map<std::string, std::pair<std::string, Incarnation>> owners;  ///< Of their runs, likewise.
+  struct LoggedKey {
+    LastingKey latest;
+    Incarnation incarnation = 0;
+    std::uint64_t made_at = 0;  ///< See LogPayload.
+  };
+  std::map<std::string, LoggedKey> lasting;
+  std::uint64_t unbroken_from = 0;  ///< No entry is gone from here on.
   /// The last incarnation whose entries begin after a gap. It may have gone on in an older archive, with
   /// versions that it had gone back from. So once the log is mended, nothing before it counts.
   struct Newcomer {
@@ -64,6 +71,8 @@ struct Remains {
   std::set<Incarnation> last_writers;  ///< Of the last entry with records, and of those after it.
 
   Settled settled() const;
+  /// Whether the log has that lasting key, and has lost no later change to it.
+  bool vouches_for(const std::string& key) const;
 
   /// The entries before this position, and after those taken in, are gone.
   void skip(std::uint64_t next);

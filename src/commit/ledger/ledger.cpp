@@ -12,15 +12,12 @@ namespace {
 constexpr std::string_view bundle_prefix = "bundle/";
 constexpr std::string_view txn_prefix = "txn/";
 constexpr std::string_view run_prefix = "run/";
-constexpr std::string_view rule_prefix = "rule/";
 constexpr std::string_view meeting_prefix = "meeting/";
 constexpr std::string_view starts_prefix = "starts/";
 constexpr std::string_view start_prefix = "start/";
 constexpr std::string_view reading_prefix = "reading/";
 constexpr std::string_view fence_prefix = "fence/";
 constexpr std::string_view logged_fence_prefix = "logged-fence/";
-constexpr std::string_view grant_prefix = "grant/";
-constexpr std::string_view quota_prefix = "quota/";
 constexpr std::string_view survivors_prefix = "survivors/";
 constexpr std::string_view groups_key = "groups";
 constexpr std::string_view members_key = "members";
@@ -29,6 +26,12 @@ constexpr std::string_view members_key = "members";
 constexpr std::array<std::string_view, 3> former_prefixes{"pick/", "calls/", "peeks/"};
 
 constexpr std::size_t survivor_page_bytes = 256 * KiB;
+
+struct StoredDeed {
+  std::string run;
+  std::uint64_t number = 0;
+  Deed deed;
+};
 
 std::string key_of(std::string_view prefix, const Fence& fence) {
   return fmt::format("{}{}/{}/{}", prefix, fence.first.size(), fence.first, fence.second);
@@ -59,6 +62,7 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
   // In the order of their keys, later bundles replace earlier ones, and a record's own key replaces all.
   std::map<TxnId, Record> latest;
   for (const auto& [key, value] : stored) {
+    if (load_lasting(key, value)) continue;
     if (key.starts_with(bundle_prefix)) {
       ++bundles_;
       for (Record& record : decode_stored<std::vector<Record>>(value)) latest[record.txn] = std::move(record);
@@ -67,9 +71,9 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       if (settled(record)) unbundled_.insert(record.txn);
       latest[record.txn] = record;
     } else if (key.starts_with(run_prefix)) {
-      runs_[key.substr(run_prefix.size())].record = decode_stored<RunRecord>(value);
-    } else if (key.starts_with(rule_prefix)) {
-      runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
+      const std::string name = key.substr(run_prefix.size());
+      runs_[name].record = decode_stored<RunRecord>(value);
+      if (runs_[name].being_removed()) removals_.insert(name);
     } else if (key.starts_with(meeting_prefix)) {
       const auto meeting = decode_stored<MeetingRecord>(value);
       runs_[meeting.run].meetings[meeting.key] = meeting;
@@ -86,12 +90,6 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
       const auto [run, job] = decode_stored<Fence>(value);
       runs_[run].fenced.insert(job);
       if (key.starts_with(fence_prefix)) unlogged_fences_.emplace(run, job);
-    } else if (key.starts_with(grant_prefix)) {
-      const auto grant = decode_stored<Grant>(value);
-      grants_[grant.id] = grant;
-    } else if (key.starts_with(quota_prefix)) {
-      const auto quota = decode_stored<Quota>(value);
-      quotas_[quota.prefix] = quota;
     } else if (key.starts_with(survivors_prefix)) {
       auto page = decode_stored<Survivors>(value);
       for (Record& record : page.versions) check(survivors_.versions.emplace_back(std::move(record)));
@@ -114,6 +112,33 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
   for (const auto& [txn, record] : latest) check(*records.emplace_back(&record));
   std::ranges::sort(records, {}, &Record::order);
   for (const Record* record : records) index(*record);
+}
+
+bool Ledger::load_lasting(const std::string& key, const std::string& value) {
+  if (!LastingKeys::covers(key)) return false;
+  lasting_.load(key, value);
+  if (key.starts_with(rule_prefix)) {
+    runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
+    changed_runs_.insert(key.substr(rule_prefix.size()));
+  } else if (key.starts_with(grant_prefix)) {
+    const auto grant = decode_stored<Grant>(value);
+    grants_[grant.id] = grant;
+  } else if (key.starts_with(quota_prefix) && value.empty()) {
+    quotas_.erase(key.substr(quota_prefix.size()));
+  } else if (key.starts_with(quota_prefix)) {
+    const auto quota = decode_stored<Quota>(value);
+    quotas_[quota.prefix] = quota;
+  } else if (key.starts_with(deed_prefix)) {
+    auto stored = decode_stored<StoredDeed>(value);
+    auto& deeds = runs_[stored.run].deeds;
+    deeds[stored.number] = std::move(stored.deed);
+    while (deeds.rbegin()->first - deeds.begin()->first >= Deed::most_kept) deeds.erase(deeds.begin());
+  }
+  return true;
+}
+
+bool Ledger::exists(const std::string& name) const {
+  return !run(name).attempts.empty() && !run(name).being_removed() && !is_grave(name);
 }
 
 const Record* Ledger::find(TxnId txn) const {
@@ -139,9 +164,26 @@ const Record* Ledger::find(const std::string& run_name, VersionId version, const
   return nullptr;
 }
 
+void Ledger::move_to_grave(const Record& old, const std::string& name) {
+  Run& left = runs_.at(old.run);
+  Run& grave = runs_[name];
+  std::erase(left.attempts.at(old.version), old.txn);
+  if (left.attempts.at(old.version).empty()) left.attempts.erase(old.version);
+  grave.attempts[old.version].push_back(old.txn);
+  while (auto heir = left.heirs.extract(old.txn)) grave.heirs.insert(std::move(heir));
+  grave.unknown_base = std::max(grave.unknown_base, left.unknown_base);
+  if (!left.attempts.empty()) return;
+  grave.heirs.merge(left.heirs);
+  left.highest_swept = 0;
+  left.unknown_base.reset();
+}
+
 void Ledger::index(const Record& record) {
-  // An upgrade gives a displaced commit a run of its own. The first has it as open or aborted.
-  if (const Record* old = find(record.txn); old != nullptr && old->run != record.run) {
+  if (const Record* old = find(record.txn);
+      old != nullptr && old->run != record.run && is_grave(record.run)) {
+    move_to_grave(*old, record.run);
+  } else if (old != nullptr && old->run != record.run) {
+    // An upgrade gives a displaced commit a run of its own. The first has it as open or aborted.
     Run& left = runs_.at(old->run);
     if (old->state == State::open) left.open.erase(old->version);
     std::erase(left.attempts.at(old->version), record.txn);
@@ -179,7 +221,7 @@ void Ledger::index(const Record& record) {
       unpersisted_totals_.footprint -= old.totals.footprint;
       unpersisted_totals_.stored_bytes -= old.totals.stored_bytes;
     }
-    unpublished_.erase(old.txn);
+    if (unpublished_.erase({old.order, old.txn}) > 0) unpublished_by_run_.extract(old.run);
     unswept_.erase(old.txn);
     if (old.loss) losses_.erase(old.order);
     at_risk_.erase(old.txn);
@@ -215,7 +257,8 @@ void Ledger::index(const Record& record) {
     unpersisted_totals_.footprint += record.totals.footprint;
     unpersisted_totals_.stored_bytes += record.totals.stored_bytes;
   } else if (record.published < record.revision) {
-    unpublished_.insert(record.txn);
+    unpublished_.emplace(record.order, record.txn);
+    unpublished_by_run_.insert(record.run);
   }
 }
 
@@ -240,6 +283,7 @@ void Ledger::bundle(std::size_t count) {
 void Ledger::save(const std::string& run, const RunRecord& record) {
   changes_.push_back({std::string(run_prefix) + run, encode_stored(record)});
   runs_[run].record = record;
+  runs_[run].being_removed() ? void(removals_.insert(run)) : void(removals_.erase(run));
 }
 
 void Ledger::save(const std::string& run, const Rule& rule) {
@@ -283,8 +327,7 @@ void Ledger::drop(const std::string& run, const Start& start) {
 }
 
 void Ledger::save(const Grant& grant) {
-  changes_.push_back(
-      {fmt::format("{}{:016x}", grant_prefix, static_cast<std::uint64_t>(grant.id)), encode_stored(grant)});
+  changes_.push_back({grant_key(grant.id), encode_stored(grant)});
   grants_[grant.id] = grant;
 }
 
@@ -292,6 +335,20 @@ void Ledger::save(const Quota& quota) {
   changes_.push_back({std::string(quota_prefix) + quota.prefix});
   quotas_.erase(quota.prefix);
   if (quota.limits_any()) changes_.back().value = encode_stored(quotas_[quota.prefix] = quota);
+}
+
+void Ledger::save(const std::string& name, const Deed& deed) {
+  const auto& deeds = run(name).deeds;
+  const std::uint64_t number = deeds.empty() ? 0 : deeds.rbegin()->first + 1;
+  save(LastingKey{fmt::format("{}{}/{}", deed_prefix, number % Deed::most_kept, name),
+                  encode_stored(StoredDeed{name, number, deed})});
+}
+
+void Ledger::save(const LastingKey& logged) {
+  if (!load_lasting(logged.key, logged.value))
+    fail(Errc::refused, "the archive's log holds {}, which this release does not know; upgrade Cairn",
+         quote(logged.key));
+  changes_.push_back({logged.key, logged.value.empty() ? std::nullopt : std::optional(logged.value)});
 }
 
 void Ledger::save(const ClusterRecord& cluster) {
@@ -339,6 +396,17 @@ void Ledger::note_logged(const Fence& fence) {
   if (unlogged_fences_.erase(fence) == 0) return;
   changes_.push_back({key_of(logged_fence_prefix, fence), encode_stored(fence)});
   changes_.push_back({key_of(fence_prefix, fence)});
+}
+
+std::set<std::string> Ledger::take_changed_runs(Millis date) {
+  while (!due_runs_.empty() && due_runs_.begin()->first <= date)
+    changed_runs_.insert(due_runs_.extract(due_runs_.begin()).value().second);
+  return std::exchange(changed_runs_, {});
+}
+
+std::vector<catalog::Change> Ledger::take_changes() {
+  lasting_.stamp(changes_);
+  return std::exchange(changes_, {});
 }
 
 }  // namespace cairn::commit

@@ -2,10 +2,12 @@
 // of which every prefix is a valid state. The ReplyGate keeps its effects inside until it is durable.
 #pragma once
 
+#include <ranges>
 #include <set>
 
 #include "base/membership.hpp"
 #include "catalog/catalog.hpp"
+#include "commit/ledger/lasting_keys.hpp"
 #include "commit/protocol/grant.hpp"
 #include "commit/protocol/records.hpp"
 #include "commit/protocol/usage.hpp"
@@ -33,8 +35,11 @@ class Ledger {
     std::vector<Start> starts;  ///< Oldest first.
     /// By job and origin, the restores of the restart point for which that list has had no room.
     std::map<std::pair<std::string, std::string>, Start> more_starts;
-    std::set<TxnId> being_read;  ///< For a restart without a claim.
-    Usage own_usage;             ///< Of its readable versions, without what they borrow.
+    std::set<TxnId> being_read;           ///< For a restart without a claim.
+    std::map<std::uint64_t, Deed> deeds;  ///< By number. The run with no name has the cluster's.
+
+    bool being_removed() const { return record.removal != TxnId::none; }
+    Usage own_usage;  ///< Of its readable versions, without what they borrow.
     mutable std::optional<std::uint64_t> pruned_base_bytes;  ///< A cache for stored_bytes.hpp.
 
     bool takes_bytes() const { return !readable.empty() || !open.empty(); }
@@ -49,6 +54,10 @@ class Ledger {
   /// An empty one if there is no such run.
   const Run& run(const std::string& name) const;
   const std::map<std::string, Run>& runs() const { return runs_; }
+  /// Whether it has been written, and not deleted.
+  bool exists(const std::string& run) const;
+  /// The runs that are being deleted.
+  const std::set<std::string>& removals() const { return removals_; }
   /// The names of the runs that have been written, by their folded names: see run_names.hpp.
   const std::multimap<std::string, std::string>& spellings() const { return spellings_; }
   /// The job's attempt at a version, or its latest if none is given.
@@ -61,8 +70,11 @@ class Ledger {
     return unpersisted_by_run_;
   }
   const Totals& unpersisted_totals() const { return unpersisted_totals_; }
-  /// Persisted, lost or pruned versions with a change that the archive lacks.
-  const std::set<TxnId>& unpublished() const { return unpublished_; }
+  /// Persisted, lost or pruned versions with a change that the archive lacks, by commit order. So a run
+  /// that is being deleted loses its newest version last there too.
+  auto unpublished() const { return std::views::values(unpublished_); }
+  /// Whether the run has one of those.
+  bool has_unpublished(const std::string& run) const { return unpublished_by_run_.contains(run); }
   /// Readable versions of which the archive has lost data, by commit order.
   const std::map<std::uint64_t, TxnId>& losses() const { return losses_; }
   /// Those of them that the buffer may still give.
@@ -82,6 +94,7 @@ class Ledger {
   const std::map<std::string, Quota, std::less<>>& quotas() const { return quotas_; }
   /// A cache for stored_bytes.hpp, by prefix. An entry goes when a record under it changes.
   std::map<std::string, Usage>& quota_sums() const { return quota_sums_; }
+  const LastingKeys& lasting() const { return lasting_; }
   const ClusterRecord& cluster() const { return cluster_; }
   const std::vector<Group>& groups() const { return groups_; }
   const Membership& members() const { return members_; }
@@ -102,6 +115,12 @@ class Ledger {
   void save(const Grant& grant);
   /// One that limits nothing is removed.
   void save(const Quota& quota);
+  /// In the place of the run's oldest, if it has the most that are kept.
+  void save(const std::string& run, const Deed& deed);
+  /// As the archive's log has it.
+  void save(const LastingKey& logged);
+  /// Gives editions to the lasting keys that have none.
+  void stamp_old_keys() { std::ranges::move(lasting_.unstamped(), std::back_inserter(changes_)); }
   void save(const ClusterRecord& cluster);
   void save(const std::vector<Group>& groups);
   void save(const Membership& members);
@@ -115,12 +134,16 @@ class Ledger {
   /// new coordinator loads a few large values far faster than many small ones.
   void bundle(std::size_t count);
 
-  /// The runs with a retention rule that have changed since the last call.
-  std::set<std::string> take_changed_runs() { return std::exchange(changed_runs_, {}); }
-  std::vector<catalog::Change> take_changes() { return std::exchange(changes_, {}); }
+  /// The runs with a retention rule that have changed since the last call, or are due by that date.
+  std::set<std::string> take_changed_runs(Millis date);
+  void set_due(const std::string& run, Millis date) { due_runs_.emplace(date, run); }
+  std::vector<catalog::Change> take_changes();
 
  private:
   void index(const Record& record);
+  void move_to_grave(const Record& old, const std::string& grave);
+  /// Returns whether it is a lasting key.
+  bool load_lasting(const std::string& key, const std::string& value);
 
   std::map<TxnId, Record> records_;
   std::map<std::string, Run> runs_;
@@ -128,12 +151,16 @@ class Ledger {
   std::map<std::uint64_t, TxnId> unpersisted_;
   std::map<std::string, std::map<std::uint64_t, TxnId>> unpersisted_by_run_;
   Totals unpersisted_totals_;
-  std::set<TxnId> unpublished_;
+  std::set<std::pair<std::uint64_t, TxnId>> unpublished_;
+  std::multiset<std::string> unpublished_by_run_;
   std::map<std::uint64_t, TxnId> losses_;
   std::set<TxnId> at_risk_;
   std::set<TxnId> unswept_;
   TxnId last_swept_ = TxnId::none;
   std::set<std::string> changed_runs_;
+  std::set<std::pair<Millis, std::string>> due_runs_;
+  std::set<std::string> removals_;
+  LastingKeys lasting_;
   std::set<TxnId> unbundled_;  ///< Settled records with keys of their own.
   std::uint64_t bundles_ = 0;
   std::map<CredentialId, Grant> grants_;

@@ -4,6 +4,7 @@
 
 #include "base/serial.hpp"
 #include "base/text.hpp"
+#include "commit/ledger/deeds.hpp"
 #include "commit/ledger/line.hpp"
 
 namespace cairn::commit {
@@ -48,12 +49,24 @@ std::string instead_of_step(const Ledger& ledger, const Ledger::Run& run, std::i
 }  // namespace
 
 void check_exists(const Ledger& ledger, const std::string& run) {
-  if (ledger.run(run).attempts.empty()) fail(Errc::not_found, "no such run: {}", quote(run));
+  if (!ledger.exists(run)) fail(Errc::not_found, "no such run: {}", quote(run));
+}
+
+Status check_not_being_removed(const Ledger& ledger, const std::string& run) {
+  if (!ledger.run(run).being_removed()) return {};
+  return failure(Errc::refused,
+                 "run {} is being deleted, and its name is free once the archive knows that; try again then",
+                 quote(run));
+}
+
+std::string name_owner(const Ledger& ledger, const std::string& run) {
+  const RunRecord& record = ledger.run(run).record;
+  return name_job(record.owner, record.holder);
 }
 
 void check_owner(const Ledger& ledger, const std::string& run, const std::string& job) {
-  if (const std::string& owner = ledger.run(run).record.owner; owner != job)
-    fail(Errc::refused, "run {} now belongs to job {}", quote(run), quote(owner));
+  if (ledger.run(run).record.owner != job)
+    fail(Errc::refused, "run {} now belongs to {}", quote(run), name_owner(ledger, run));
 }
 
 Answer Lookups::found(TxnId txn) const {
@@ -94,8 +107,10 @@ Answer Lookups::operator()(const query::AtStep& query) const {
 }
 
 Answer Lookups::operator()(const query::Next& query) const {
-  if (const Record* seen = ledger.find(query.seen);
-      query.seen != TxnId::none && (seen == nullptr || seen->state == State::lost)) {
+  const Record* seen = ledger.find(query.seen);
+  if (seen != nullptr && is_grave(seen->run) && given_name(seen->run) == query.run)
+    fail(Errc::not_found, "run {} has been deleted since this reader saw it", quote(query.run));
+  if (query.seen != TxnId::none && (seen == nullptr || seen->state == State::lost)) {
     fail(
         Errc::lost,
         "version {} of run {} has been lost since this reader saw it, and IDs up to it may be written again; "
@@ -156,7 +171,7 @@ Answer Lookups::operator()(const query::Runs& query) const {
   Page<std::string> page;
   const auto& runs = ledger.runs();
   for (auto run = runs.upper_bound(query.after); run != runs.end() && !page.full(); ++run) {
-    if (!run->second.attempts.empty() && caller.allows(Access::read, run->first)) page.add(run->first);
+    if (ledger.exists(run->first) && caller.allows(Access::read, run->first)) page.add(run->first);
   }
   return {.runs = std::move(page.items)};
 }
@@ -168,6 +183,12 @@ Answer Lookups::operator()(const query::Unpersisted& query) const {
     page.add(ledger.at(entry->second));
   }
   return {.records = std::move(page.items)};
+}
+
+Answer Lookups::operator()(const query::Deeds& query) const {
+  Answer answer{.deeds = deeds_of(ledger, query.run)};
+  if (answer.deeds.empty() && !query.run.empty()) check_exists(ledger, query.run);
+  return answer;
 }
 
 Answer Lookups::operator()(const query::Grants& query) const {

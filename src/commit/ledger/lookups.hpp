@@ -11,8 +11,12 @@ constexpr std::size_t page_size = 1000;
 /// A page also ends with the item that takes it past this.
 constexpr std::size_t listing_page_bytes = 256 * KiB;
 
-/// Throws NotFound if the run was never written.
+/// Throws NotFound if the run was never written, or is deleted.
 void check_exists(const Ledger& ledger, const std::string& run);
+/// Refuses a writer of a run that is being deleted.
+Status check_not_being_removed(const Ledger& ledger, const std::string& run);
+/// The run's owner, as name_job gives it.
+std::string name_owner(const Ledger& ledger, const std::string& run);
 /// Throws Refused unless the job owns the run.
 void check_owner(const Ledger& ledger, const std::string& run, const std::string& job);
 
@@ -35,6 +39,7 @@ struct Lookups {
   Answer operator()(const query::Versions& query) const;
   Answer operator()(const query::Runs& query) const;
   Answer operator()(const query::Unpersisted& query) const;
+  Answer operator()(const query::Deeds& query) const;
   Answer operator()(const query::Grants& query) const;
 };
 

@@ -15,9 +15,13 @@ void demand(const Ledger& ledger, const Grant& grant, const Question& question) 
   if constexpr (among<Question, Newest, AtStep, Next, Open, Outcome, Versions, PlanPrune, GetRule, Advise,
                       Reading, Started>) {
     grant.demand(Access::read, question.run);
+  } else if constexpr (among<Question, Deeds>) {
+    question.run.empty() ? grant.demand(Access::administer) : grant.demand(Access::read, question.run);
+  } else if constexpr (among<Question, Logged>) {
+    grant.demand(Access::write);
   } else if constexpr (among<Question, Meet>) {
     grant.demand(question.agenda.claims ? Access::write : Access::read, question.run);
-  } else if constexpr (among<Question, Prune, SetRule, NextId, HasRead>) {
+  } else if constexpr (among<Question, Prune, PlanRemove, Remove, SetRule, NextId, HasRead>) {
     grant.demand(Access::write, question.run);
   } else if constexpr (among<Question, ByTxn, CheckArchived>) {
     by_txn(Access::read, question.txn);

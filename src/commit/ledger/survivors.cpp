@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/text.hpp"
+#include "commit/ledger/line.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -46,18 +47,20 @@ catalog::Records carry_over(const catalog::Adopted& adopted) {
   fresh.save(std::move(survivors));
   if (old.cluster().gap_in_doubt)
     fresh.save(ClusterRecord{.founded_over_gap = old.cluster().founded_over_gap, .gap_in_doubt = true});
-  for (const auto& [id, grant] : old.grants()) fresh.save(grant);
   for (const auto& [name, run] : old.runs()) {
     // A pick names a version that may be gone.
     RunRecord record = run.record;
     record.pick.reset();
+    record.removal = TxnId::none;  // Like a prune, it counts only as far as the archive has it.
     if (!record.owner.empty()) fresh.save(name, record);
-    if (run.rule.revision > 0) fresh.save(name, run.rule);
     if (!run.starts.empty()) fresh.save(name, run.starts);
     for (const auto& [job, start] : run.more_starts) fresh.save(name, start);
     for (const std::string& job : run.fenced) fresh.fence(name, job);
   }
   catalog::Records records;
+  for (const auto& [key, value] : adopted.records) {
+    if (LastingKeys::covers(key)) records[key] = value;
+  }
   for (catalog::Change& change : fresh.take_changes()) records[change.key] = std::move(change.value.value());
   return records;
 }
@@ -66,6 +69,7 @@ void fence_owners(Ledger& ledger, Incarnation last_logged) {
   const Survivors& survivors = ledger.survivors();
   if (survivors.whole && survivors.incarnation >= last_logged && !is_behind(ledger)) return;
   for (const auto& [name, run] : ledger.runs()) {
+    if (is_grave(name)) continue;
     std::set<std::string> jobs{run.record.owner};
     for (const auto& [version, txns] : run.attempts) jobs.insert(ledger.at(txns.back()).job);
     for (const std::string& job : jobs) {
@@ -75,22 +79,29 @@ void fence_owners(Ledger& ledger, Incarnation last_logged) {
   }
 }
 
-std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<CredentialId>& revoked_in_log) {
+std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<CredentialId>& revoked,
+                                       const std::function<bool(const std::string&)>& vouched) {
   std::vector<std::string> ruled;
   const auto lives = [&](CredentialId id) {
     return ledger.grants().contains(id) && !ledger.grants().at(id).revoked;
   };
-  if (!is_behind(ledger) && std::ranges::none_of(revoked_in_log, lives)) return ruled;
+  if (!is_behind(ledger) && std::ranges::none_of(revoked, lives)) return ruled;
   for (const auto& [id, kept] : ledger.grants()) {
+    if (vouched && vouched(grant_key(id)) && !revoked.contains(id)) continue;
     Grant grant = kept;
     if (!std::exchange(grant.revoked, true)) ledger.save(grant);
   }
   for (const auto& [name, run] : ledger.runs()) {
     if (!run.rule.keep) continue;
     Rule rule = run.rule;
-    rule.keep.reset();
+    if (!vouched || !vouched(std::string(rule_prefix) + name)) {
+      rule.keep.reset();
+      ruled.push_back(quote(name));
+    } else if (const Record* newest = newest_of(ledger, run); newest != nullptr && newest->published == 0) {
+      // It may have been saved under a wider rule, which the log had yet to get.
+      rule.spared_up_to = newest->version;
+    }
     ledger.save(name, rule);
-    ruled.push_back(quote(name));
   }
   return ruled;
 }

@@ -1,6 +1,8 @@
 // What a new catalog keeps of the records of the one that it replaces.
 #pragma once
 
+#include <functional>
+
 #include "commit/ledger/ledger.hpp"
 
 namespace cairn::commit {
@@ -14,7 +16,9 @@ catalog::Records carry_over(const catalog::Adopted& adopted);
 void fence_owners(Ledger& ledger, Incarnation last_logged);
 
 /// Call it once the versions are restored. Records that prove to be behind may lack a revocation, or the end
-/// of a rule. So their credentials and rules end. Returns the runs of those rules, in quotes.
-std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<CredentialId>& revoked_in_log = {});
+/// of a rule. So their credentials and rules end, but for those keys that the archive's log has `vouched`
+/// for. Returns the runs of the rules that end, in quotes.
+std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<CredentialId>& revoked = {},
+                                       const std::function<bool(const std::string&)>& vouched = {});
 
 }  // namespace cairn::commit

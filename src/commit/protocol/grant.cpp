@@ -4,6 +4,7 @@
 #include <array>
 
 #include "base/text.hpp"
+#include "commit/protocol/grave.hpp"
 #include "commit/protocol/validate.hpp"
 
 namespace cairn::commit {
@@ -31,6 +32,7 @@ WallTime wall_time() {
 bool Grant::all_runs() const { return std::ranges::count(prefixes, "") > 0; }
 
 bool Grant::allows(Access wanted, std::string_view run) const {
+  run = given_name(run);
   const auto begins = [&](const std::string& prefix) { return covers(prefix, run); };
   return wanted <= access && (std::ranges::count(runs, run) > 0 || std::ranges::any_of(prefixes, begins));
 }

@@ -126,6 +126,7 @@ struct Report {
   std::set<std::uint64_t> roots;
   std::optional<Purpose> purpose;
   std::optional<Source> source;  ///< What a writer's Store has last opened.
+  std::string user;              ///< Only rank 0 gives it, and a rank that takes the run over.
 
   /// Whether it needs a date, and its own is getting old beside a home's.
   bool needs(const Date& heard) const {
@@ -348,6 +349,7 @@ struct TaskResult {
   std::set<CredentialId> revoked;      ///< Publish: by entries that it had to pass.
   std::set<Fence> fences;              ///< Publish: the same.
   std::optional<Ancestors> ancestors;  ///< Audit: if they were asked for, and the log is that catalog's.
+  std::uint64_t edition = 0;  ///< Publish: the highest of a lasting key in entries that it had to pass.
 };
 
 struct Announce {

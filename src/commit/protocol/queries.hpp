@@ -190,6 +190,27 @@ struct Prune {
   VersionId from = 0;
   VersionId next = 0;
 };
+/// Finds the version, or the run's last attempt, and then the run's fallback if a version is to go.
+/// Fails if a Remove would.
+struct PlanRemove {
+  std::string run;
+  std::optional<VersionId> version;
+};
+/// Deletes the version or the run, if that is still as planned. It `waits_for` the archive. See removal.hpp.
+struct Remove {
+  std::string run;
+  std::optional<VersionId> version;
+  TxnId planned = TxnId::none;
+};
+/// Gives the run's `deeds`, or with no run the cluster's.
+struct Deeds {
+  std::string run;
+};
+/// It `waits_for` the archive's log to have the lasting keys of that edition. With none, it means the latest,
+/// and gives that as `next_id`.
+struct Logged {
+  std::optional<std::uint64_t> edition;
+};
 struct GetRule {
   std::string run;
 };
@@ -206,6 +227,7 @@ struct Vouch {
 };
 struct SaveGrant {
   Grant grant;
+  Actor by;
 };
 /// Finds the ID and name of it, and of all that end with it. See permission.hpp.
 struct Revoke {
@@ -236,14 +258,14 @@ struct GoOn {
 }  // namespace query
 
 /// A new one is for administrators until permission.cpp says otherwise. A new order goes in order_guard.cpp.
-using Query =
-    std::variant<query::Newest, query::Next, query::Meet, query::Open, query::Outcome, query::ByTxn,
-                 query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark, query::Lose,
-                 query::Health, query::PlanPrune, query::Prune, query::GetRule, query::SetRule, query::Advise,
-                 query::Vouch, query::SaveGrant, query::Revoke, query::Grants, query::Enlist, query::Retire,
-                 query::CheckArchived, query::NextId, query::Started, query::TakeOlderArchive, query::GoOn,
-                 query::Reading, query::MayEvict, query::HasRead, query::AtStep, query::ListUsage,
-                 query::Quotas, query::SetQuota>;
+using Query = std::variant<query::Newest, query::Next, query::Meet, query::Open, query::Outcome, query::ByTxn,
+                           query::Versions, query::Runs, query::Unpersisted, query::Abort, query::Mark,
+                           query::Lose, query::Health, query::PlanPrune, query::Prune, query::GetRule,
+                           query::SetRule, query::Advise, query::Vouch, query::SaveGrant, query::Revoke,
+                           query::Grants, query::Enlist, query::Retire, query::CheckArchived, query::NextId,
+                           query::Started, query::TakeOlderArchive, query::GoOn, query::Reading,
+                           query::MayEvict, query::HasRead, query::AtStep, query::PlanRemove, query::Remove,
+                           query::Deeds, query::Logged, query::ListUsage, query::Quotas, query::SetQuota>;
 
 template <class T, class... Listed>
 constexpr bool among = (std::is_same_v<T, Listed> || ...);
@@ -301,6 +323,7 @@ struct Answer {
   std::set<TxnId> spared;        ///< Those of `ahead` that stay until a put needs their room.
   std::uint64_t free_bytes = 0;  ///< See RoomAhead.
   std::set<TxnId> bases;         ///< Those of `ahead` that stay while others can make the room.
+  std::vector<Deed> deeds;
   std::vector<RunUsage> usage;
   std::vector<Quota> quotas;
 };
@@ -316,6 +339,7 @@ struct Ask {
   std::vector<HighWater> seen;
   Turn turn;
   Millis hold{0};  ///< For how long a Meet may wait for the other ranks.
+  Actor by;        ///< For an order, and for rank 0 of a meeting.
 };
 
 }  // namespace cairn::commit

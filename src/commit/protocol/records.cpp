@@ -40,7 +40,7 @@ VersionInfo describe(const Record& record) {
 }
 
 std::string name_of(const Record& record) {
-  return fmt::format("version {} of run {}", record.version, quote(record.run));
+  return fmt::format("version {} of run {}", record.version, quote(given_name(record.run)));
 }
 
 void check(const Record& record) {

@@ -7,6 +7,8 @@
 
 #include "base/credential.hpp"
 #include "base/serial.hpp"
+#include "commit/protocol/deed.hpp"
+#include "commit/protocol/grave.hpp"
 #include "format/segment.hpp"
 
 namespace cairn::commit {
@@ -110,6 +112,8 @@ struct Record {
   std::optional<VersionId> parent;
   std::optional<Fork> fork;  ///< The last one on its line, which may be its own.
   bool abandoned = false;    ///< Set only in answers.
+  Actor saver;               ///< Without the job and batch job, which are above.
+  Millis expired{0};         ///< When a standing rule pruned it, since 1970.
 
   std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
   bool inherits() const { return base && base->lenders == 0; }
@@ -122,7 +126,7 @@ struct Record {
     return readable() && loss && loss->outlook == ArchiveLoss::Outlook::draining;
   }
   /// Its prune is in the archive's log, so that no recovery brings it back.
-  bool gone_for_good() const { return state == State::pruned && published >= revision; }
+  bool gone_for_good() const { return state == State::pruned && (published >= revision || is_grave(run)); }
   bool operator==(const Record&) const = default;
 };
 
@@ -140,6 +144,8 @@ struct RunRecord {
   std::string owner;
   std::optional<Pick> pick;
   bool held = false;  ///< A program of the owner's may be alive, so a new coordinator must wait for it.
+  Actor holder;       ///< Who runs the owner.
+  TxnId removal = TxnId::none;  ///< While the run is being deleted: its last attempt. See removal.hpp.
 };
 
 /// A run, and a job that has lost it.
@@ -229,6 +235,7 @@ struct ClusterRecord {
   std::optional<Ancestors> ancestors;  ///< Up to 0.4.0 there were none. An audit then finds them.
   /// These had packs in the archive at its founding, and the whole log of their catalog did not have them.
   std::set<TxnId> lost_drains;
+  std::uint64_t logged_edition = 0;  ///< The log has the lasting keys up to this one.
 };
 
 constexpr std::string_view superseded_message =
@@ -254,6 +261,13 @@ struct Survivors {
   bool whole = false;   ///< They come from enough members to have every write that it acknowledged.
 };
 
+/// One of the catalog's keys that the archive's log carries too. See lasting_keys.hpp.
+struct LastingKey {
+  std::string key;
+  std::string value;          ///< Empty if it is deleted.
+  std::uint64_t edition = 0;  ///< Rises with each change to any such key.
+};
+
 /// The payload of an entry in the archive's log.
 struct LogPayload {
   std::uint64_t founding = 0;
@@ -273,6 +287,8 @@ struct LogPayload {
   /// All versions that were unpersisted before this entry, and lie below a persisted one of their run. It
   /// leaves out those that it persists in their turn.
   std::vector<Record> places;
+  std::vector<LastingKey> lasting;
+  std::uint64_t made_at = 0;  ///< The log's end as its coordinator knew it. A late copy may land far beyond.
 
   /// Whether this is the entry in which that one of its records becomes persisted.
   bool persists(const Record& record) const {

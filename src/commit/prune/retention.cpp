@@ -2,12 +2,16 @@
 
 #include <ranges>
 
+#include "base/units.hpp"
 #include "commit/ledger/line.hpp"
 #include "commit/ledger/parent_choice.hpp"
 #include "commit/room/archive_loss.hpp"
 
 namespace cairn::commit {
 namespace {
+
+// A prune of more is one deed.
+constexpr std::size_t most_logged_prunes = 16;
 
 // The versions that no rule may take, each with its first reason.
 std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const Ledger::Run& run,
@@ -75,16 +79,6 @@ std::map<VersionId, std::string> protected_versions(const Ledger& ledger, const 
   return reasons;
 }
 
-void prune(CoordinatorState& state, const std::string& run, VersionId version) {
-  Record record = state.ledger.at(state.ledger.run(run).readable.at(version));
-  require(record.state == State::persisted, "only a persisted version is pruned");
-  record.state = State::pruned;
-  record.attributes.clear();
-  ++record.revision;
-  // It needs no announcing: the nodes already know that they may evict it.
-  state.change(record);
-}
-
 bool divides(std::uint64_t unit, std::int64_t step) {
   const auto bits = static_cast<std::uint64_t>(step);
   return (step < 0 ? 0 - bits : bits) % unit == 0;
@@ -131,7 +125,24 @@ void keep_last(const Ledger& ledger, const Ledger::Run& run, std::uint64_t count
   }
 }
 
-PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Rule& rule, bool standing) {
+// A version from before times were kept has no known age, and stays.
+bool is_young(const Record& record, const Retention& keep, Millis date) {
+  return keep.keep_within > 0ms &&
+         (record.times.decided == 0ms || date - record.times.decided < keep.keep_within);
+}
+
+/// Has the rule applied again when the next version grows too old.
+void watch_ages(Ledger& ledger, const std::string& run, const Retention& keep, Millis date) {
+  if (keep.keep_within == 0ms) return;
+  Millis oldest = Millis::max();
+  for (const auto& [version, txn] : ledger.run(run).readable) {
+    if (const Record& record = ledger.at(txn); record.times.decided > 0ms && is_young(record, keep, date))
+      oldest = std::min(oldest, record.times.decided);
+  }
+  if (keep.keep_within < Millis::max() - oldest) ledger.set_due(run, oldest + keep.keep_within);
+}
+
+PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Rule& rule, bool standing, Millis date) {
   const RunLine line(ledger, run);
   const auto reasons = protected_versions(ledger, run, line);
   std::set<VersionId> kept = multiples(ledger, run, line, rule);
@@ -144,7 +155,7 @@ PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Rule& rule,
   if (standing) keep_last(ledger, run, rule.keep->keep_last, [](VersionId) { return true; }, kept);
   PruneReport report;
   for (const auto& [version, txn] : run.readable) {
-    if (kept.contains(version)) continue;
+    if (kept.contains(version) || is_young(ledger.at(txn), *rule.keep, date)) continue;
     if (const auto reason = reasons.find(version); reason != reasons.end()) {
       report.spared.emplace_back(*reason);
     } else {
@@ -154,8 +165,9 @@ PruneReport plan(const Ledger& ledger, const Ledger::Run& run, const Rule& rule,
   return report;
 }
 
-PruneReport plan_order(const Ledger& ledger, const std::string& run, const Retention& keep) {
-  return plan(ledger, ledger.run(run), {.keep = keep, .counts_steps = true, .follows_line = true}, false);
+PruneReport plan_order(const Ledger& ledger, const std::string& run, const Retention& keep, Millis date) {
+  return plan(ledger, ledger.run(run), {.keep = keep, .counts_steps = true, .follows_line = true}, false,
+              date);
 }
 
 /// A `next` of 0 is no end.
@@ -168,21 +180,50 @@ void keep_page(PruneReport& report, VersionId from, VersionId next) {
 bool keeps_all_of(const Retention& wider, const Rule& old) {
   if (!old.keep || (old.keep->keep_every > 0 && !old.counts_steps)) return false;
   const Retention& rule = *old.keep;
-  return wider.keep_last >= rule.keep_last &&
+  return wider.keep_last >= rule.keep_last && wider.keep_within >= rule.keep_within &&
          (rule.keep_every == 0 || (wider.keep_every > 0 && rule.keep_every % wider.keep_every == 0));
 }
 
 }  // namespace
 
 void check(const Retention& rule) {
-  if (rule.keep_last == 0 && rule.keep_every == 0)
-    fail(Errc::invalid, "the rule keeps nothing; give a number of last versions, or a multiple, to keep");
+  if (rule.keep_within < 0ms) fail(Errc::invalid, "the age up to which versions are kept is negative");
+  if (rule == Retention{})
+    fail(Errc::invalid,
+         "the rule keeps nothing; give a number of last versions, a multiple or an age to keep");
 }
 
-Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query) {
+std::string describe(const std::optional<Retention>& rule) {
+  if (!rule) return "keep every version";
+  std::vector<std::string> parts;
+  if (rule->keep_last > 0) parts.push_back(fmt::format("the last {}", rule->keep_last));
+  if (rule->keep_every > 0) parts.push_back(fmt::format("multiples of {}", rule->keep_every));
+  if (rule->keep_within > 0ms) parts.push_back("all within " + format_duration(rule->keep_within));
+  return fmt::format("keep {}", fmt::join(parts, ", "));
+}
+
+std::optional<std::string> why_spared(const Ledger& ledger, const Record& record) {
+  const Ledger::Run& run = ledger.run(record.run);
+  const auto reasons = protected_versions(ledger, run, RunLine(ledger, run));
+  const auto reason = reasons.find(record.version);
+  return reason == reasons.end() ? std::nullopt : std::optional(reason->second);
+}
+
+void prune(CoordinatorState& state, const std::string& run, VersionId version, Millis expired) {
+  Record record = state.ledger.at(state.ledger.run(run).readable.at(version));
+  require(record.state == State::persisted, "only a persisted version is pruned");
+  record.state = State::pruned;
+  record.expired = expired;
+  record.attributes.clear();
+  ++record.revision;
+  // It needs no announcing: the nodes already know that they may evict it.
+  state.change(record);
+}
+
+Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query, Millis date) {
   check(query.rule);
   const Ledger::Run& run = ledger.run(query.run);
-  Answer answer{.prune = plan_order(ledger, query.run, query.rule)};
+  Answer answer{.prune = plan_order(ledger, query.run, query.rule, date)};
   const auto next =
       std::ranges::next(run.readable.lower_bound(query.from), query::PlanPrune::page, run.readable.end());
   if (next != run.readable.end()) answer.next_id = next->first;
@@ -191,17 +232,27 @@ Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query) {
   return answer;
 }
 
-PruneReport prune_planned(CoordinatorState& state, const query::Prune& order) {
+PruneReport prune_planned(CoordinatorState& state, const query::Prune& order, const Actor& by) {
   check(order.rule);
-  PruneReport report = plan_order(state.ledger, order.run, order.rule);
+  PruneReport report = plan_order(state.ledger, order.run, order.rule, state.date());
   keep_page(report, order.from, order.next);
   const std::vector<VersionId> allowed = std::exchange(report.pruned, {});
   const auto& attempts = state.ledger.run(order.run).attempts;
+  std::vector<VersionId> taken;
   for (const VersionId version : std::set(order.planned.begin(), order.planned.end())) {
-    if (std::ranges::binary_search(allowed, version)) prune(state, order.run, version);
+    if (std::ranges::binary_search(allowed, version)) prune(state, order.run, taken.emplace_back(version));
     const auto tried = attempts.find(version);
     if (tried != attempts.end() && state.ledger.at(tried->second.back()).state == State::pruned)
       report.pruned.push_back(version);
+  }
+  const std::string how = "to " + describe(order.rule);
+  if (taken.size() > most_logged_prunes) {
+    const std::string which =
+        fmt::format("{} versions from {} to {}, {}", taken.size(), taken.front(), taken.back(), how);
+    state.ledger.save(order.run, Deed{"pruned", {}, which, by, state.wall});
+  } else {
+    for (const VersionId version : taken)
+      state.ledger.save(order.run, Deed{"pruned", version, how, by, state.wall});
   }
   return report;
 }
@@ -213,7 +264,7 @@ void replace_rule(CoordinatorState& state, const std::string& name, const std::o
   Rule rule{keep, old.revision + 1, old.spared_up_to, true, true};
   const bool narrower = keep && old.revision > 0 && !keeps_all_of(*keep, old);
   if (narrower && !run.readable.empty()) rule.spared_up_to = run.readable.rbegin()->first;
-  // A recovery forgets the rules, and with them what they spared.
+  // A recovery may have lost the rules, and with them what they spared.
   for (const auto& [version, txn] : run.readable) {
     if (incarnation_of(txn) < state.settings.incarnation && old.revision == 0) rule.spared_up_to = version;
   }
@@ -221,15 +272,16 @@ void replace_rule(CoordinatorState& state, const std::string& name, const std::o
 }
 
 void apply_rules(CoordinatorState& state, PackAudit& audit) {
-  std::set<std::string> runs = state.ledger.take_changed_runs();
+  std::set<std::string> runs = state.ledger.take_changed_runs(state.date());
   runs.merge(audit.take_checked_runs());
   for (const std::string& run : runs) {
     const Rule rule = state.ledger.run(run).rule;
     if (!rule.keep) continue;
-    std::vector<VersionId> due = plan(state.ledger, state.ledger.run(run), rule, true).pruned;
+    std::vector<VersionId> due = plan(state.ledger, state.ledger.run(run), rule, true, state.date()).pruned;
+    watch_ages(state.ledger, run, *rule.keep, state.date());
     std::erase_if(due, [&](VersionId version) { return version <= rule.spared_up_to; });
     if (due.empty() || !audit.knows_fallback(run)) continue;
-    for (const VersionId version : due) prune(state, run, version);
+    for (const VersionId version : due) prune(state, run, version, state.wall);
   }
 }
 

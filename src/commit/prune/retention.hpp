@@ -10,10 +10,18 @@ namespace cairn::commit {
 /// Throws Invalid if the rule keeps nothing.
 void check(const Retention& rule);
 
+/// "keep the last 3, every 100", for the log.
+std::string describe(const std::optional<Retention>& rule);
+
+/// Why no prune may take that readable version, if none may.
+std::optional<std::string> why_spared(const Ledger& ledger, const Record& record);
+/// For a persisted version. It asks nothing more. `expired` is as in the record.
+void prune(CoordinatorState& state, const std::string& run, VersionId version, Millis expired = 0ms);
+
 /// What pruning the run by that rule would do now, and the version that it falls back on.
-Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query);
+Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query, Millis date);
 /// Reports those of the planned versions that are pruned, now or from before.
-PruneReport prune_planned(CoordinatorState& state, const query::Prune& order);
+PruneReport prune_planned(CoordinatorState& state, const query::Prune& order, const Actor& by);
 /// If the new rule could take a version that an earlier one kept, or may have kept before a recovery, it
 /// applies only to later versions.
 void replace_rule(CoordinatorState& state, const std::string& run, const std::optional<Retention>& keep);

@@ -2,6 +2,7 @@
 
 #include "base/text.hpp"
 #include "commit/ledger/branch_check.hpp"
+#include "commit/ledger/deeds.hpp"
 #include "commit/ledger/lookups.hpp"
 #include "commit/ledger/permission.hpp"
 #include "commit/ledger/run_names.hpp"
@@ -165,7 +166,7 @@ void Admission::reconsider() {
 
 void Admission::continue_version(Party& party, const Record& record) {
   // The writer's credential was checked only for the run that it gave.
-  if (party.report.run != record.run)
+  if (party.report.run != given_name(record.run))
     return refuse(party, {Errc::invalid, "a writer of another version names the transaction of another run"});
   if (record.state != State::open) return state_.parties.tell(party, final_verdict(state_, record));
   const Writing& writing = *party.report.writing;
@@ -245,28 +246,33 @@ std::optional<Status> Admission::claim_for_meeting(const Report& claim, Millis s
 std::optional<Status> Admission::take(const Report& report, Millis since) {
   const Ledger::Run& run = state_.ledger.run(report.run);
   const std::string owner = run.record.owner;
+  if (Status refusal = check_not_being_removed(state_.ledger, report.run); !refusal.ok()) return refusal;
   if (run.fenced.contains(report.job)) {
     return failure(Errc::refused, "job {} has lost run {} for good, {}; use a new job token",
                    quote(report.job), quote(report.run),
                    owner.empty() ? "as a recovery could not tell whether another job had taken it over"
-                                 : fmt::format("and job {} has it now", quote(owner)));
+                                 : fmt::format("and {} has it now", name_owner(state_.ledger, report.run)));
   }
   if (owner == report.job) return note_owner(report), Status{};
 
   const bool alive = state_.parties.count(report.run, owner, Standing::present) > 0;
   if (!report.take_over && (alive || may_return(report.run))) {
     if (!alive || state_.now - since < timing::exit_grace) return std::nullopt;
-    return failure(Errc::refused, "run {} belongs to job {}, which has a live writer; stop it or take over",
-                   quote(report.run), quote(owner));
+    return failure(Errc::refused, "run {} belongs to {}, which has a live writer; stop it or take over",
+                   quote(report.run), name_owner(state_.ledger, report.run));
   }
   // A job whose call will be refused must not fence the one that goes on.
   if (Status refusal =
           report.admitted || report.writing ? Status{} : check_purpose(state_.ledger, versions_, report);
       !refusal.ok())
     return refusal;
+  const Actor taker = actor_of(state_.ledger, report);
+  if (!owner.empty() && (report.take_over || !run.open.empty()))
+    state_.ledger.save(
+        report.run,
+        Deed{"took over", {}, "from " + name_owner(state_.ledger, report.run), taker, state_.wall});
   while (!run.open.empty()) {
-    versions_.abort(run.open.begin()->second, Errc::aborted,
-                    fmt::format("job {} took the run", quote(report.job)));
+    versions_.abort(run.open.begin()->second, Errc::aborted, name_job(report.job, taker) + " took the run");
   }
   if (!owner.empty()) state_.ledger.fence(report.run, owner);
   inherited_.erase(report.run);
@@ -285,9 +291,11 @@ bool Admission::may_return(const std::string& name) const {
 
 void Admission::note_owner(const Report& report) {
   RunRecord record = state_.ledger.run(report.run).record;
-  if (record.owner == report.job && (record.held || report.brief)) return;
+  const bool names_user = record.holder.user.empty() && !report.user.empty();
+  if (record.owner == report.job && (record.held || report.brief) && !names_user) return;
   if (record.owner != report.job) record = {report.job};
-  record.held = !report.brief;
+  if (record.holder.user.empty()) record.holder = actor_of(state_.ledger, report);
+  record.held |= !report.brief;
   state_.ledger.save(report.run, record);
   record.held ? void(held_.insert(report.run)) : void(held_.erase(report.run));
 }

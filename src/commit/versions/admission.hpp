@@ -15,6 +15,8 @@ class Admission {
   void reconsider();
   /// As `take`, for a job whose ranks have met and are about to send their own claims.
   std::optional<Status> claim_for_meeting(const Report& claim, Millis since);
+  /// Whether the owner has a process that this coordinator has yet to hear from, or to hear from again.
+  bool may_return(const std::string& run) const;
 
  private:
   void continue_version(Party& party, const Record& record);
@@ -27,8 +29,6 @@ class Admission {
   bool claim(Party& party);
   /// Makes the report's job the owner, or returns why not. Empty if it must wait, as it has `since` then.
   std::optional<Status> take(const Report& report, Millis since);
-  /// Whether the owner has a process that this coordinator has yet to hear from, or to hear from again.
-  bool may_return(const std::string& run) const;
   /// Stores that the report's job has the run, and whether a program may go on holding it.
   void note_owner(const Report& report);
   /// Stores which runs are no longer held.

@@ -126,14 +126,21 @@ std::string Meetings::conclude(const Key& key, const Meeting& meeting, const std
   const query::Meet& query = meet_of(*asks.front());
   const TxnId txn = choose(query);
   if (query.agenda.claims) {
-    Report claim{.run = query.run, .job = query.job, .caller = asks.front()->caller, .brief = query.brief};
+    const Ask& first = *asks.front();
+    Report claim{.run = query.run,
+                 .job = query.job,
+                 .host = first.by.host,
+                 .origin = query.origin,
+                 .caller = first.caller,
+                 .brief = query.brief,
+                 .user = first.by.user};
     claim.take_over = std::ranges::any_of(asks, [](const Ask* ask) { return meet_of(*ask).take_over; });
     claim.restarts = query.agenda.choice == query::Choice::restart_point;
     claim.purpose = Purpose{.checked = query.agenda.checked};
     const std::optional<Status> claimed = admission_.claim_for_meeting(claim, meeting.drawn);
     if (!claimed) {
-      return fmt::format("job {}, which has run {}, may still have a live writer",
-                         quote(state_.ledger.run(query.run).record.owner), quote(query.run));
+      return fmt::format("{}, which has run {}, may still have a live writer",
+                         name_owner(state_.ledger, query.run), quote(query.run));
     }
     if (!claimed->ok()) raise(*claimed);
   }

@@ -4,6 +4,7 @@
 #include "base/units.hpp"
 #include "commit/core/roll_back.hpp"
 #include "commit/ledger/branch_check.hpp"
+#include "commit/ledger/deeds.hpp"
 #include "commit/ledger/lender.hpp"
 #include "commit/ledger/parent_choice.hpp"
 #include "commit/protocol/nonces.hpp"
@@ -229,6 +230,7 @@ void OpenVersions::update(Party& party, TxnId txn) {
 
   state_.parties.admit(party, txn);
   if (holder == nullptr) take_source(state_.ledger, version, report);
+  if (holder == nullptr && writing.rank == 0) version.record.saver = saver_of(state_.ledger, report);
   // Ranks that a launcher starts through ssh do not know their batch job.
   if (version.record.origin.empty()) version.record.origin = report.origin;
   version.answered |= !party.told;

@@ -67,7 +67,7 @@ Authorizer::Authorizer(Resources& node, net::Router& router)
     : node_(node), listings_(node.memory.listings, router) {
   serve_on<IssueCredential>(issuing_, router, [this](const IssueCredential& request) {
     const Grant& grant = request.grant;
-    node_.session.ask(commit::query::SaveGrant{grant}, {5s, node_.stop()});
+    node_.session.ask(commit::query::SaveGrant{grant, request.by}, {5s, node_.stop()});
     spdlog::info("{} issued credential {}, to {}", quote(grant.issuer), quote(grant.name),
                  name_of(grant.access));
     return issue_credential(node_.config.secret, grant.id);

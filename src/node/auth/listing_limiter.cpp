@@ -14,7 +14,7 @@ bool has_long_answer(const commit::Query& query) {
   return std::visit(
       []<class Question>(const Question&) {
         using namespace commit::query;
-        return commit::among<Question, Versions, Runs, Unpersisted, Grants, Health, PlanPrune>;
+        return commit::among<Question, Versions, Runs, Unpersisted, Grants, Health, PlanPrune, Deeds>;
       },
       query);
 }

@@ -203,6 +203,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     std::ranges::move(payload.records, std::back_inserter(result.met));
     result.revoked.merge(payload.revoked);
     result.fences.merge(payload.fences);
+    if (!payload.lasting.empty()) result.edition = std::max(result.edition, payload.lasting.back().edition);
   };
   // The audit finds whatever this skips.
   const auto skip = [&](std::uint64_t next) { result.position = next; };

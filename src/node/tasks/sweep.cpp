@@ -53,8 +53,8 @@ PackIds packs_of(Resources& node, const commit::SweepTask& task, const std::stop
 
 bool may_lose_data(Resources& node, const commit::SweepTask& task, TxnId txn, const std::stop_token& stop) {
   const auto owner = node.session.ask(commit::query::ByTxn{txn}, {patience, stop}).records;
-  return !owner.empty() && owner.front().run == task.run && owner.front().gone_for_good() &&
-         owner.front().version > task.spared_up_to;
+  return !owner.empty() && commit::given_name(owner.front().run) == commit::given_name(task.run) &&
+         owner.front().gone_for_good() && owner.front().version > task.spared_up_to;
 }
 
 void spare_needed(Resources& node, const commit::SweepTask& task, PackIds& packs,

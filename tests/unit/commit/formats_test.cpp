@@ -48,7 +48,9 @@ TEST(GoldenBytes, TheEndOfARecordNamesItsParent) {
   Record record = sample_record();
   record.parent = 8;
   record.fork = Fork{7, 2};
-  EXPECT_TRUE(hex(encode_stored(record)).ends_with("0108010307010200"));
+  record.saver = {"c", "u", "h"};
+  record.expired = 9ms;
+  EXPECT_TRUE(hex(encode_stored(record)).ends_with("010801030701020008016301750168000009"));
 }
 
 TEST(GoldenBytes, ThePicksAndCountsOfOldReleasesLoadAndAreDropped) {
@@ -60,13 +62,17 @@ TEST(GoldenBytes, ThePicksAndCountsOfOldReleasesLoadAndAreDropped) {
 }
 
 TEST(GoldenBytes, CatalogRecords) {
-  EXPECT_EQ(hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}, true})),
-            "010f036a6f620108018780808080804001");
+  EXPECT_EQ(
+      hex(encode_stored(RunRecord{"job", Pick{1, sample_txn}, true, {"c", "u", "h", "b", "j"}, TxnId{5}})),
+      "011b036a6f6201080187808080808040010a0163017501680162016a05");
+  const auto nameless = decode_stored<RunRecord>(format::unhex("010f036a6f620108018780808080804001"));
+  EXPECT_TRUE(nameless.held && nameless.removal == TxnId::none);
+  EXPECT_EQ(hex(encode_stored(Deed{"a", 7, "d", {"c"}, 9ms})), "010e0161010701640601630000000009");
   const auto owned = decode_stored<RunRecord>(format::unhex("010e036a6f6201080187808080808040"));
   EXPECT_TRUE(owned.owner == "job" && owned.pick.value().txn == sample_txn && !owned.held);
   EXPECT_EQ(hex(encode_stored(MeetingRecord{"r", {"j", 1, 2, true}, 3, TxnId{4}, 5ms, 6})),
             "010c017205016a01020103040506");
-  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100}, 4, 9, true, true})), "0109010203640401090101");
+  EXPECT_EQ(hex(encode_stored(Rule{Retention{3, 100, 7ms}, 4, 9, true, true})), "010a01030364070401090101");
   const auto lineless = decode_stored<Rule>(format::unhex("01080102036404010901"));
   EXPECT_TRUE(lineless.counts_steps && !lineless.follows_line);
   const auto by_id = decode_stored<Rule>(format::unhex("010701020364040109"));
@@ -92,8 +98,9 @@ TEST(GoldenBytes, CatalogRecords) {
                                             {{"r", "a"}},
                                             true,
                                             Ancestors{{4, 2}},
-                                            {TxnId{5}}})),
-            "01230501060377687904036761700109010178010207080103010172016101010104020105");
+                                            {TxnId{5}},
+                                            6})),
+            "0124050106037768790403676170010901017801020708010301017201610101010402010506");
   const auto unlisted = decode_stored<ClusterRecord>(
       format::unhex("011d0501060377687904036761700109010178010207080103010172016101"));
   EXPECT_TRUE(unlisted.archive_behind && !unlisted.ancestors);
@@ -120,8 +127,11 @@ TEST(GoldenBytes, CatalogRecords) {
                                          {CredentialId{9}},
                                          {{"r", "a"}},
                                          {{"r", "b"}},
-                                         Ancestors{{4, 2}}})),
-            "011e050001010102000301040101780109010172016101017201620101040200");
+                                         Ancestors{{4, 2}},
+                                         {},
+                                         {{"k", "v", 7}},
+                                         6})),
+            "01260500010101020003010401017801090101720161010172016201010402000105016b01760706");
   const auto of_0_4_0 =
       decode_stored<LogPayload>(format::unhex("011905000101010200030104010178010901017201610101720162"));
   EXPECT_TRUE(of_0_4_0.owners.size() == 1 && !of_0_4_0.ancestors);

@@ -92,7 +92,7 @@ TEST_F(AfterAFork, APruneSparesWhereAnOpenVersionGoesBackToThroughAnAbortedOne) 
     if (state == State::aborted) record.fork = Fork{record.version, record.parent};
     ledger.save(record);
   }
-  EXPECT_THAT(plan_prune(ledger, {"run", Retention{3}}).prune.pruned, ElementsAre(3, 4, 5));
+  EXPECT_THAT(plan_prune(ledger, {"run", Retention{3}}, 0ms).prune.pruned, ElementsAre(3, 4, 5));
 }
 
 TEST_F(AfterAFork, ARuleLeavesAnAbandonedVersionUntilEnoughHaveFollowed) {

@@ -231,7 +231,7 @@ Ledger with_displaced_line() {
 // A recovery gives up an unpersisted version whose base is pruned.
 TEST(Merge, APruneSparesTheBaseOfADisplacedCommitUntilThatIsPersisted) {
   Ledger ledger = with_displaced_line();
-  const auto pruned = [&] { return commit::plan_prune(ledger, {"sim", Retention{1}}).prune.pruned; };
+  const auto pruned = [&] { return commit::plan_prune(ledger, {"sim", Retention{1}}, 0ms).prune.pruned; };
   EXPECT_THAT(pruned(), ElementsAre());
   Record second = ledger.at(version(2, State::committed, 2).txn);
   second.state = State::persisted;

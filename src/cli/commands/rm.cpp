@@ -1,0 +1,57 @@
+#include <unistd.h>
+
+#include <iostream>
+
+#include "base/units.hpp"
+#include "cli/common/output.hpp"
+#include "cli/common/target.hpp"
+#include "cli/common/waiting.hpp"
+#include "client/api/removal.hpp"
+
+namespace cairn::cli {
+namespace {
+
+std::string what_goes(const Run& run, std::optional<VersionId> version) {
+  if (version) {
+    const auto step = run.open(*version).info().step;
+    return Target{run, *version}.label() + (step ? fmt::format(" (step {})", *step) : "");
+  }
+  std::vector<VersionInfo> versions = run.versions();
+  std::erase_if(versions, [](const VersionInfo& info) { return info.state == State::aborted; });
+  std::uint64_t bytes = 0;
+  for (const VersionInfo& info : versions) bytes += info.stored_bytes;
+  return fmt::format("run {} ({} versions, {} pinned, {})", printable(run.name()), versions.size(),
+                     std::ranges::count_if(versions, &VersionInfo::pinned), format_size(bytes));
+}
+
+void confirm_deleting(const std::string& what) {
+  if (::isatty(STDIN_FILENO) == 0)
+    fail(Errc::invalid, "this would delete {} for good; give --yes if that is meant", what);
+  std::cerr << "Delete " << what << " for good? [y/N] ";
+  std::string answer;
+  std::getline(std::cin, answer);
+  if (answer != "y" && answer != "yes") fail(Errc::refused, "nothing is deleted");
+}
+
+void rm(const Arguments& arguments) {
+  const Run run = connect(arguments).run(*arguments.text("RUN"));
+  std::optional<VersionId> version;
+  if (const auto word = arguments.text("VERSION")) version = existing_version(run, *word, "VERSION");
+  const auto order =
+      with_progress("waiting until it may be deleted", [&] { return client::plan_removal(run, version); });
+  if (!arguments.has("--yes")) confirm_deleting(what_goes(run, version));
+  const Progress progress("deleting");
+  client::remove_planned(run, order);
+}
+
+}  // namespace
+
+Command rm_command() {
+  return {"rm",
+          "Delete a finished run, or one version, from both tiers",
+          {run_parameter, {"[VERSION]", "An ID or step:N [the whole run]"}, {"--yes", "Do not ask first"}},
+          {"cairn rm supernova step:500", "cairn rm supernova --yes"},
+          rm};
+}
+
+}  // namespace cairn::cli

@@ -1,0 +1,33 @@
+#include "client/launch/self.hpp"
+
+#include <pwd.h>
+#include <unistd.h>
+
+#include <array>
+#include <climits>
+
+#include "client/launch/launcher.hpp"
+
+namespace cairn::client {
+
+std::string own_host() {
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  gethostname(name.data(), HOST_NAME_MAX);
+  return name.data();
+}
+
+std::string own_user() {
+  // It may take a request to a directory server. It is never freed, as exit handlers may save.
+  static const std::string* const name = [] {
+    passwd entry{};
+    passwd* found = nullptr;
+    std::vector<char> texts(16'384);
+    getpwuid_r(getuid(), &entry, texts.data(), texts.size(), &found);
+    return new std::string(found != nullptr ? found->pw_name : std::to_string(getuid()));
+  }();
+  return *name;
+}
+
+commit::Actor own_actor() { return {"", own_user(), own_host(), batch_job()}; }
+
+}  // namespace cairn::client

@@ -1,0 +1,14 @@
+// What this process says of itself, for `cairn log`.
+#pragma once
+
+#include "commit/protocol/deed.hpp"
+
+namespace cairn::client {
+
+std::string own_host();
+/// Its number, if it has no name.
+std::string own_user();
+/// With its batch job.
+commit::Actor own_actor();
+
+}  // namespace cairn::client

@@ -1,0 +1,19 @@
+// What `cairn log` shows. Saves, and prunes by a rule, are read from the versions' records, so a checkpoint
+// writes nothing more, and pushes out no other deed.
+#pragma once
+
+#include "commit/ledger/ledger.hpp"
+#include "commit/protocol/messages.hpp"
+
+namespace cairn::commit {
+
+/// What a client says of itself, cut to size, with the name of its credential.
+Actor actor_of(const Ledger& ledger, CredentialId caller, Actor claimed);
+Actor actor_of(const Ledger& ledger, const Report& report);
+/// The same for Record::saver.
+Actor saver_of(const Ledger& ledger, const Report& report);
+
+/// The run's stored deeds and those of its last versions, oldest first.
+std::vector<Deed> deeds_of(const Ledger& ledger, const std::string& run);
+
+}  // namespace cairn::commit

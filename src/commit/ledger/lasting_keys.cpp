@@ -1,0 +1,66 @@
+#include "commit/ledger/lasting_keys.hpp"
+
+namespace cairn::commit {
+namespace {
+
+bool is_lasting(std::string_view key) {
+  return key.starts_with(rule_prefix) || key.starts_with(grant_prefix) || key.starts_with(quota_prefix) ||
+         key.starts_with(deed_prefix);
+}
+
+}  // namespace
+
+std::string grant_key(CredentialId id) {
+  return fmt::format("{}{:016x}", grant_prefix, static_cast<std::uint64_t>(id));
+}
+
+bool LastingKeys::covers(std::string_view key) { return is_lasting(key) || key.starts_with(edition_prefix); }
+
+void LastingKeys::load(const std::string& key, const std::string& value) {
+  if (is_lasting(key)) keys_[key].value = value;
+  if (key.starts_with(edition_prefix))
+    set_edition(key.substr(edition_prefix.size()), decode_stored<std::uint64_t>(value));
+}
+
+void LastingKeys::stamp(std::vector<catalog::Change>& changes) {
+  if (std::ranges::none_of(changes, is_lasting, &catalog::Change::key)) return;
+  for (catalog::Change& change : std::exchange(changes, {})) {
+    if (is_lasting(change.key)) {
+      set_edition(change.key, edition() + 1);
+      keys_[change.key].value = change.value.value_or("");
+      changes.push_back({std::string(edition_prefix) + change.key, encode_stored(edition())});
+    }
+    changes.push_back(std::move(change));
+  }
+}
+
+void LastingKeys::set_edition(const std::string& key, std::uint64_t edition) {
+  by_edition_.erase(std::exchange(keys_[key].edition, edition));
+  by_edition_[edition] = key;
+  if (!key.starts_with(deed_prefix)) last_setting_ = std::max(last_setting_, edition);
+}
+
+std::uint64_t LastingKeys::edition_of(const std::string& key) const {
+  const auto found = keys_.find(key);
+  return found == keys_.end() ? 0 : found->second.edition;
+}
+
+std::vector<LastingKey> LastingKeys::since(std::uint64_t edition, std::size_t bytes) const {
+  std::vector<LastingKey> changed;
+  std::size_t taken = 0;
+  for (auto next = by_edition_.upper_bound(edition); next != by_edition_.end() && taken < bytes; ++next) {
+    changed.push_back({next->second, keys_.at(next->second).value, next->first});
+    taken += serial::encode(changed.back()).size();
+  }
+  return changed;
+}
+
+std::vector<catalog::Change> LastingKeys::unstamped() const {
+  std::vector<catalog::Change> changes;
+  for (const auto& [key, kept] : keys_) {
+    if (kept.edition == 0) changes.push_back({key, kept.value});
+  }
+  return changes;
+}
+
+}  // namespace cairn::commit

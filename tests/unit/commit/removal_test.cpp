@@ -1,0 +1,157 @@
+// Deleting a run, retention by age, and the keys that outlive the catalog.
+#include <gtest/gtest.h>
+
+#include "commit/ledger/archived_catalog.hpp"
+#include "unit/commit/samples.hpp"
+
+namespace cairn::commit {
+namespace {
+
+/// Its archive's log takes every entry.
+class Site : public testing::Test, public Rig {
+ protected:
+  Site() {
+    packs_are_whole = true;
+    log = [this](const Task& task) {
+      const auto* publish = std::get_if<PublishTask>(&task);
+      if (publish == nullptr) return TaskResult{.gap = std::exchange(found_gap, {})};
+      if (publish->appends) entries.push_back(publish->payload);
+      return TaskResult{.position = entries.size()};
+    };
+  }
+
+  /// A new coordinator finds so many persisted versions, which committed a second apart from `epoch` on.
+  void load(VersionId count) {
+    Ledger ledger(catalog);
+    LogPayload& logged = entries.emplace_back();
+    for (VersionId id = 1; id <= count; ++id) {
+      Record record = sample_record();
+      record.txn = make_txn(1, mix(id));
+      record.order = record.version = id;
+      record.published = record.revision;
+      record.times.decided = epoch + 1s * id;
+      ledger.save(logged.records.emplace_back(record));
+    }
+    store(ledger.take_changes());
+    fail_over();
+    coordinator->set_wall_clock(epoch + 1s * count);
+    settle();
+  }
+
+  /// With the entries from `first_lost` to before `next` gone.
+  Remains remains(std::size_t first_lost = 0, std::size_t next = 0) const {
+    Remains all;
+    while (all.log_position < entries.size()) {
+      if (all.log_position == first_lost) all.skip(next);
+      all.take(all.log_position == 0 ? 0 : 1, encode_stored(entries[all.log_position]));
+    }
+    all.take_unlogged({.log_has_its_end = true});
+    return all;
+  }
+
+  static Ledger recovered(const Remains& left) {
+    Ledger ledger({});
+    found(ledger, left, Membership(nodes));
+    return ledger;
+  }
+
+  void order(const Query& query) {
+    EXPECT_EQ(ask(query).status.message, "");
+    settle();
+  }
+
+  static constexpr Millis epoch = 1000h;
+  const Grant ada{CredentialId{7}, "ada", Access::write, {"run"}};
+  std::vector<LogPayload> entries{1};
+  std::optional<std::uint64_t> found_gap;
+};
+
+TEST_F(Site, TheArchiveLosesADeletedRunsNewestVersionLast) {
+  load(200);
+  order(query::Remove{"run", {}, ask(query::PlanRemove{"run"}).records.at(0).txn});
+  pass(2s);
+  EXPECT_TRUE(Ledger(catalog).removals().empty());
+  EXPECT_FALSE(recovered(remains()).exists("run"));
+  EXPECT_GT(entries.size(), 6);
+  for (; entries.size() > 1; entries.pop_back()) {
+    for (const Record& newest : ArchivedCatalog(remains()).answer(query::Newest{"run"}).records)
+      EXPECT_EQ(newest.version, 200);
+  }
+}
+
+TEST_F(Site, ACoordinatorThatFindsOnlyTheDecisionDeletesTheRun) {
+  load(3);
+  Ledger ledger(catalog);
+  ledger.save("run", RunRecord{.removal = ledger.last_commit()});
+  store(ledger.take_changes());
+  fail_over();
+  pass(1s);
+  EXPECT_TRUE(ask(query::Newest{"run"}).records.empty());
+  EXPECT_EQ(ask(query::NextId{"run", "job", 0, 1}).next_id, 1);
+}
+
+TEST_F(Site, ARuleTakesEachVersionAsItGrowsOldButTheNewest) {
+  load(3);
+  order(query::SetRule{"run", {Retention{.keep_within = 5s}, 1}});
+  pass(2500ms);
+  for (const std::size_t left : {3, 2, 1, 1, 1}) {
+    EXPECT_EQ(ask(query::Versions{"run"}).records.size(), left);
+    pass(1s);
+  }
+}
+
+TEST_F(Site, TheLogOfDeedsIsBounded) {
+  load(1);
+  const TxnId txn = ask(query::Newest{"run"}).records.at(0).txn;
+  const auto keys_after_marks = [&] {
+    for (std::uint64_t i = 0; i < Deed::most_kept; ++i) ask(query::Mark{txn, {.pinned = i % 2 == 0}});
+    pass(1s);
+    return catalog.size();
+  };
+  const std::size_t keys = keys_after_marks();
+  EXPECT_EQ(keys_after_marks(), keys);
+  EXPECT_EQ(ask(query::Deeds{"run"}).deeds.size(), Deed::most_kept + 1);
+  const Ledger later = recovered(remains());
+  EXPECT_EQ(later.run("run").deeds.begin()->first, Deed::most_kept);
+}
+
+TEST_F(Site, ALateCopyOfAnEntryUndoesNothing) {
+  load(1);
+  order(query::SaveGrant{ada});
+  order(query::SetRule{"run", {Retention{1}, 1}});
+  order(query::SetQuota{{"run", GiB}});
+  const std::vector<LogPayload> early(entries.begin() + 2, entries.end());
+  const Ledger before = recovered(remains());
+  EXPECT_TRUE(!before.grants().at(ada.id).revoked && before.run("run").rule.keep && !before.quotas().empty());
+
+  order(query::Revoke{ada.id});
+  order(query::SetRule{"run", {std::nullopt, 2}});
+  order(query::SetQuota{{"run"}});
+  entries.insert(entries.end(), early.begin(), early.end());
+  const Ledger later = recovered(remains());
+  EXPECT_TRUE(later.grants().at(ada.id).revoked && !later.run("run").rule.keep && later.quotas().empty());
+}
+
+TEST_F(Site, ACredentialFromBeforeAGapCountsOnlyOnceTheLogIsMended) {
+  load(1);
+  order(query::SaveGrant{ada});
+  const std::size_t lost = entries.size();
+  order(query::SetRule{"run", {Retention{1}, 1}});
+  order(query::SetRule{"run", {Retention{2}, 2}});
+  const Ledger over_gap = recovered(remains(lost, lost + 1));
+  EXPECT_TRUE(over_gap.grants().at(ada.id).revoked);
+  EXPECT_EQ(over_gap.run("run").rule.keep, Retention{2});
+
+  found_gap = lost;
+  pass(12s);
+  EXPECT_FALSE(recovered(remains(lost, lost + 1)).grants().at(ada.id).revoked);
+}
+
+TEST_F(Site, CredentialsOfAnEarlierReleaseGoToTheArchiveToo) {
+  catalog[grant_key(ada.id)] = encode_stored(ada);
+  load(1);
+  EXPECT_EQ(recovered(remains()).grants().at(ada.id), ada);
+}
+
+}  // namespace
+}  // namespace cairn::commit
