@@ -338,6 +338,9 @@ void DrainPlan::finish_publishing(const TaskResult& result) {
     if (!state_.ledger.run(run).fenced.contains(job))
       return state_.set_halted("the catalog is behind the archive, which has a fence; run `cairn recover`");
   }
+  if (result.edition > state_.ledger.lasting().edition())
+    return state_.set_halted(
+        "the catalog is behind the archive, which has later settings; run `cairn recover`");
   const auto pass_entries = [&] {
     if (ClusterRecord cluster = state_.ledger.cluster(); cluster.log_position != result.position) {
       cluster.log_position = result.position;
