@@ -499,8 +499,9 @@ CAIRN_API cairn_code cairn_verify(const cairn_run* run, uint64_t id, cairn_verif
 /// Which versions a prune keeps, beside the newest, the newest fit, the pinned and the unpersisted.
 typedef struct cairn_retention {
   size_t struct_size;
-  uint64_t keep_last;   ///< The newest this many fit ones, and the unfit among or after them.
-  uint64_t keep_every;  ///< Those whose step, or ID if they have no step, is a multiple of this.
+  uint64_t keep_last;      ///< The newest this many fit ones, and the unfit among or after them.
+  uint64_t keep_every;     ///< Those whose step, or ID if they have no step, is a multiple of this.
+  int64_t keep_within_ms;  ///< Those that committed less than this long ago.
 } cairn_retention;
 
 typedef struct cairn_prune_report {

@@ -123,7 +123,7 @@ module cairn_c_types
 
   type, bind(c) :: c_retention
     integer(c_size_t) :: struct_size = 0
-    integer(c_int64_t) :: keep_last = 0, keep_every = 0
+    integer(c_int64_t) :: keep_last = 0, keep_every = 0, keep_within_ms = 0
   end type
 
   type, bind(c) :: c_prune_report

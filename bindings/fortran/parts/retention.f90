@@ -19,19 +19,20 @@ module cairn_pruning
 
 contains
 
-  type(c_retention) function rule_from(keep_last, keep_every, code) result(rule)
-    class(*), intent(in), optional :: keep_last, keep_every
+  type(c_retention) function rule_from(keep_last, keep_every, keep_within_ms, code) result(rule)
+    class(*), intent(in), optional :: keep_last, keep_every, keep_within_ms
     integer, intent(out) :: code
 
     code = cairn_ok
     rule%struct_size = c_sizeof(rule)
     rule%keep_last = natural_from(keep_last, 'keep_last', code)
     rule%keep_every = natural_from(keep_every, 'keep_every', code)
+    rule%keep_within_ms = natural_from(keep_within_ms, 'keep_within_ms', code)
   end function
 
-  subroutine cairn_prune(run, keep_last, keep_every, dry_run, report, stat, errmsg)
+  subroutine cairn_prune(run, keep_last, keep_every, dry_run, report, stat, errmsg, keep_within_ms)
     type(cairn_run), intent(in) :: run
-    class(*), intent(in), optional :: keep_last, keep_every
+    class(*), intent(in), optional :: keep_last, keep_every, keep_within_ms
     logical, intent(in), optional :: dry_run
     type(cairn_prune_report), intent(out), optional :: report
     integer, intent(out), optional :: stat
@@ -42,7 +43,7 @@ contains
     logical(c_bool) :: dry
     integer :: code
 
-    rule = rule_from(keep_last, keep_every, code)
+    rule = rule_from(keep_last, keep_every, keep_within_ms, code)
     dry = .false.
     if (present(dry_run)) dry = dry_run
     result = c_null_ptr
@@ -57,25 +58,27 @@ contains
     call finish(code, stat, errmsg)
   end subroutine
 
-  !> Has the cluster prune the run by this rule from now on. Giving neither number ends that.
-  subroutine cairn_set_retention(run, keep_last, keep_every, stat, errmsg)
+  !> Has the cluster prune the run by this rule from now on. Giving no number ends that.
+  subroutine cairn_set_retention(run, keep_last, keep_every, stat, errmsg, keep_within_ms)
     type(cairn_run), intent(in) :: run
-    class(*), intent(in), optional :: keep_last, keep_every
+    class(*), intent(in), optional :: keep_last, keep_every, keep_within_ms
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
     type(c_retention), allocatable :: rule
     integer :: code
 
     code = cairn_ok
-    if (present(keep_last) .or. present(keep_every)) rule = rule_from(keep_last, keep_every, code)
+    if (present(keep_last) .or. present(keep_every) .or. present(keep_within_ms)) &
+      rule = rule_from(keep_last, keep_every, keep_within_ms, code)
     if (code == cairn_ok) code = c_set_retention(run%handle, rule)
     call finish(code, stat, errmsg)
   end subroutine
 
-  !> Both numbers are 0 if the run has no rule.
-  subroutine cairn_get_retention(run, keep_last, keep_every, stat, errmsg)
+  !> All numbers are 0 if the run has no rule.
+  subroutine cairn_get_retention(run, keep_last, keep_every, stat, errmsg, keep_within_ms)
     type(cairn_run), intent(in) :: run
     integer(int64), intent(out) :: keep_last, keep_every
+    integer(int64), intent(out), optional :: keep_within_ms
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
     type(c_retention) :: rule
@@ -86,6 +89,7 @@ contains
     code = c_get_retention(run%handle, rule, found)
     keep_last = rule%keep_last
     keep_every = rule%keep_every
+    if (present(keep_within_ms)) keep_within_ms = rule%keep_within_ms
     call finish(code, stat, errmsg)
   end subroutine
 

@@ -153,9 +153,10 @@ class Run:
         """Sets or clears the marks that are given. Restart skips the unfit, and prune spares the pinned."""
         self._native.mark(version, unfit, pinned)
 
-    def prune(self, *, keep_last: int = 0, keep_every: int = 0, dry_run: bool = False) -> PruneReport:
+    def prune(self, *, keep_last: int = 0, keep_every: int = 0, keep_within: float = 0,
+              dry_run: bool = False) -> PruneReport:
         """Deletes the versions that this Retention does not keep. Raises Invalid if it keeps nothing."""
-        return PruneReport(**self._native.prune(Retention(keep_last, keep_every), dry_run))
+        return PruneReport(**self._native.prune(Retention(keep_last, keep_every, keep_within), dry_run))
 
     def set_retention(self, rule: Retention | None) -> None:
         """Has the cluster prune the run by this rule from now on. None ends that."""

@@ -162,6 +162,8 @@ class Retention:
     """The newest this many."""
     keep_every: int = 0
     """Those whose step, or ID if they have no step, is a multiple of this."""
+    keep_within: float = 0
+    """Those that committed less than this many seconds ago."""
 
 
 @dataclass(frozen=True, slots=True)

@@ -47,7 +47,8 @@ Participant to_participant(py::handle me) {
 
 Retention to_retention(py::handle rule) {
   return {to_whole<std::uint64_t>(rule.attr("keep_last"), "keep_last"),
-          to_whole<std::uint64_t>(rule.attr("keep_every"), "keep_every")};
+          to_whole<std::uint64_t>(rule.attr("keep_every"), "keep_every"),
+          to_millis(rule.attr("keep_within"), "keep_within")};
 }
 
 }  // namespace cairn::python

@@ -89,7 +89,8 @@ py::object to_python(const WriteStats& stats) {
 }
 
 py::object to_python(const Retention& rule) {
-  return record({{"keep_last", rule.keep_last}, {"keep_every", rule.keep_every}});
+  return record(
+      {{"keep_last", rule.keep_last}, {"keep_every", rule.keep_every}, {"keep_within", rule.keep_within}});
 }
 
 py::object to_python(const PruneReport& report) {

@@ -8,7 +8,7 @@ namespace {
 
 Retention retention_from(const cairn_retention* rule) {
   const auto ours = read_sized(rule, "cairn_retention");
-  return {ours.keep_last, ours.keep_every};
+  return {ours.keep_last, ours.keep_every, Millis(ours.keep_within_ms)};
 }
 
 }  // namespace
@@ -38,7 +38,7 @@ cairn_code cairn_get_retention(const cairn_run* run, cairn_retention* rule, bool
   return guarded([&] {
     const std::optional<Retention> set = of(run).retention();
     const Retention ours = set.value_or(Retention{});
-    write_sized({0, ours.keep_last, ours.keep_every}, rule, "cairn_retention");
+    write_sized({0, ours.keep_last, ours.keep_every, ours.keep_within.count()}, rule, "cairn_retention");
     if (!tell(found, set.has_value()))
       fail(Errc::not_found, "run {} has no retention rule", quote(of(run).name()));
   });
