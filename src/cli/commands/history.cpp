@@ -24,9 +24,9 @@ void history(const Arguments& arguments) {
   const std::string array = *arguments.text("ARRAY");
   const Point cell = parse_cell(*arguments.text("CELL"));
   const Run run = connect(arguments).run(*arguments.text("RUN"));
-  const auto [first, last] = find_range(run, arguments);
+  const auto ids = find_range(run, arguments);
   const auto samples =
-      with_progress("reading versions", [&] { return run.history(array, cell, first, last); });
+      with_progress("reading versions", [&] { return run.history(array, cell, ids.first, ids.second); });
   if (std::ranges::none_of(samples, &Sample::covered)) {
     fail(Errc::not_found, "none of {} versions of run {} has the cell {} of an array {}", samples.size(),
          quote(run.name()), quote(*arguments.text("CELL")), quote(array));

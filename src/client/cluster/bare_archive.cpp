@@ -22,7 +22,9 @@ archive::Patience BareArchive::patience(Millis timeout) const {
 
 commit::Answer BareArchive::ask(const commit::Query& query, Millis timeout) {
   commit::ArchivedCatalog::check_answerable(query);
-  catch_up(std::holds_alternative<commit::query::Newest>(query), patience(timeout));
+  catch_up(std::holds_alternative<commit::query::Newest>(query) ||
+               std::holds_alternative<commit::query::AtStep>(query),
+           patience(timeout));
   look_beyond_log(patience(timeout));
   const std::lock_guard lock(mutex_);
   if (!catalog_) catalog_.emplace(remains_);
