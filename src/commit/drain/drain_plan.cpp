@@ -229,7 +229,10 @@ void DrainPlan::start_draining(const Record& record, bool held) {
                      .lane = std::hash<std::string>()(run),
                      .beside = sent_beside(run, 1) > 0};
   };
-  draining_.try_emplace(record.txn, record, state_.roster.up_nodes().size(), make);
+  // A node starts only four uploads at first, and each rank has a pack however little it wrote.
+  const std::size_t nodes = 1 + record.totals.stored_bytes / (16 * MiB) + record.ranks / 3;
+  draining_.try_emplace(record.txn, record.root, segments_of(record),
+                        std::min(nodes, state_.roster.up_nodes().size()), make);
 }
 
 bool DrainPlan::is_awaited(TxnId txn) const {

@@ -49,7 +49,7 @@ struct Drains {
 
   UploadPauses pauses;
   Uploads large;
-  Uploads small{4 * commit::small_drain_bytes, 4, pauses};
+  Uploads small{4 * commit::small_drain_bytes, 32, pauses};
   Background looks{1, 48};
 };
 

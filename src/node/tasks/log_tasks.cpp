@@ -227,31 +227,39 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   commit::LogPayload logged = task.payload;
   if (task.takes_older) logged.copies.clear();  // They were only for comparison.
   const archive::LogEntry own{task.incarnation, commit::encode_stored(logged)};
-  std::future<archive::Incarnations> listing;
+  std::future<Result<Done>> own_head;
   bool absent = latest.position < task.position && is_free.get();
-  for (bool entered = false; !entered && !result.superseded;) {
-    const std::uint64_t position = result.position++;
-    archive::LogEntry there;
+  while (!own_head.valid() && !result.superseded) {
+    archive::NumberedEntry there{result.position++};
     write_with_reserve(archive, task, patience, [&] {
-      there = archive::create_entry(archive, position, own, std::exchange(absent, false), patience);
+      there.entry =
+          archive::create_entry(archive, there.position, own, std::exchange(absent, false), patience);
     });
-    entered = there == own;
-    if (entered) {
-      listing = std::async([&] { return archive::list_incarnations(archive, patience); });
+    const auto copy = [&, there] {
+      write_with_reserve(archive, task, patience,
+                         [&] { archive::copy_entry(archive, there, there.entry == own, patience); });
+    };
+    if (there.entry == own) {
+      own_head = std::async([copy] { return attempt(copy); });
     } else {
-      meet(there);
+      meet(there.entry);
+      copy();
     }
-    write_with_reserve(archive, task, patience,
-                       [&] { archive::copy_entry(archive, {position, there}, entered, patience); });
   }
   if (result.superseded) return result;
-  const archive::Incarnations known = listing.get();
+  auto listing = attempt([&] { return archive::list_incarnations(archive, patience); });
+  // The records' copies go beside the head, unless the archive may be so full that they would take its room.
+  const bool beside = listing.ok() && listing.value().reserved <= task.incarnation &&
+                      task.drained.size() == task.payload.records.size();
+  if (!beside) own_head.get().value();
+  const archive::Incarnations& known = listing.value();
   result.superseded = known.with_head() > task.incarnation;
-  if (!result.superseded && known.reserved > task.incarnation)
-    archive::renew_reservation(archive, known.reserved, result.position - 1, patience);
   if (result.superseded) return result;
+  if (known.reserved > task.incarnation)
+    archive::renew_reservation(archive, known.reserved, result.position - 1, patience);
   write_with_reserve(archive, task, patience,
                      [&] { client::write_record_copies(archive, task.incarnation, task.payload, patience); });
+  if (beside) own_head.get().value();
   return result;
 }
 
