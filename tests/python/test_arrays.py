@@ -106,7 +106,7 @@ def test_a_slice_fetches_only_its_frames(run: cairn.Run, index: Any, frames: int
     array = run.open(1).array("cube")
     before = bytes_received()
     assert np.array_equal(array[index], values[index])
-    assert 0.5 < (bytes_received() - before) / FRAME_BYTES < frames + 0.5
+    assert values[index].nbytes / 2 < bytes_received() - before < (frames + 0.5) * FRAME_BYTES
 
 
 def test_overlapping_boxes_abort(run: cairn.Run) -> None:

@@ -142,7 +142,7 @@ def test_a_slice_fetches_only_its_frames(run: cairn.Run, index: Any, frames: int
     block = save(run, cube=values)["cube"]
     before = bytes_received()
     assert_same(block[index], values[index])
-    assert 0.8 * frames < (bytes_received() - before) / FRAME_BYTES < frames + 0.5
+    assert 0.8 * values[index].nbytes < bytes_received() - before < (frames + 0.5) * FRAME_BYTES
 
 
 def test_bad_reads_name_their_cause(run: cairn.Run) -> None:

@@ -188,6 +188,27 @@ void CellMap::scatter(std::uint64_t offset, ByteView stored) const {
   });
 }
 
+void CellMap::visit_rows(std::uint64_t offset, std::uint32_t size,
+                         const std::function<void(const Rows&)>& visit) const {
+  const std::uint64_t step = axes_[axes_.size() - 2].step;
+  for_each_sheet(offset, size, [&](std::uint32_t at, std::byte*, std::uint32_t count, std::size_t cells) {
+    visit({at, static_cast<std::uint32_t>(cells * cell_bytes_),
+           static_cast<std::uint32_t>(count > 1 ? step : 0), count});
+  });
+}
+
+const std::byte* CellMap::scatter_rows(std::uint64_t offset, std::uint32_t size,
+                                       const std::byte* rows) const {
+  const Axis& column = axes_[axes_.size() - 2];
+  const auto width = static_cast<std::int64_t>(cell_bytes_);
+  for_each_sheet(offset, size, [&](std::size_t, std::byte* place, std::int64_t count, std::int64_t cells) {
+    copy_sheet({rows, width, cells * width}, {place, axes_.back().stride, column.stride}, count, cells,
+               width);
+    rows += count * cells * width;
+  });
+  return rows;
+}
+
 CellMap whole_in_c_order(const Point& shape, const Target& cells) {
   const format::Region all = format::region_of({Point(shape.size()), shape});
   return {all,

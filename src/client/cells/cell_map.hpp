@@ -38,6 +38,16 @@ class CellMap {
   void gather(std::uint64_t offset, ByteSpan stored) const;
   void scatter(std::uint64_t offset, ByteView stored) const;
 
+  /// `count` runs of `size` bytes, the first at `at` and each `stride` after the one before.
+  struct Rows {
+    std::uint32_t at, size, stride, count;
+  };
+  /// Visits the part's cells among `size` bytes from `offset`, which is where their places count from.
+  void visit_rows(std::uint64_t offset, std::uint32_t size,
+                  const std::function<void(const Rows&)>& visit) const;
+  /// Scatters those rows from where they lie end to end, and returns the place after them.
+  const std::byte* scatter_rows(std::uint64_t offset, std::uint32_t size, const std::byte* rows) const;
+
  private:
   /// One dimension, or several that act as one.
   struct Axis {

@@ -58,12 +58,14 @@ struct ReadParts {
   static constexpr std::uint16_t type = 38;
   using Reply = Buffer;
   static constexpr std::size_t most_parts = 4096;
-  static constexpr std::size_t largest_frame_bytes = 128 * KiB;
+  static constexpr std::size_t largest_frame_bytes = limits::frame_bytes;
   static constexpr std::size_t longest_range_bytes = 1 * MiB;  ///< The parts are no longer than their range.
   struct Part {
     std::uint32_t step = 0;  ///< To its frame, from that of the part before or from the range's start.
     std::uint32_t skip = 0;
     std::uint32_t size = 0;
+    std::uint32_t stride = 0;  ///< There are `count` such runs of bytes, each this far after the one before.
+    std::uint32_t count = 1;
   };
   ReadArchived frames;
   bool evicted = false;

@@ -9,6 +9,7 @@
 #include "client/context/begun_versions.hpp"
 #include "client/context/commit_habit.hpp"
 #include "client/context/sent_blocks.hpp"
+#include "client/context/touches.hpp"
 #include "client/segments/early_bytes.hpp"
 #include "client/segments/effort_budget.hpp"
 #include "client/segments/memory_pool.hpp"
@@ -62,6 +63,7 @@ class Context : public std::enable_shared_from_this<Context> {
   /// cached.
   const std::size_t related_bytes = options.memory_bytes / 8;
   FrameCache frames{related_bytes + related_bytes / 16};
+  PlaceCache<Touches> cut_frames{related_bytes};
   EarlyBytes early{session, options.memory_bytes / 4};
   /// A row of a written file may lie in as many frames as there were ranks.
   const std::shared_ptr<files::ChunkCache> chunks =

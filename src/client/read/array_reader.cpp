@@ -47,7 +47,8 @@ void ArrayReader::boxes(const Box& region, const std::function<void(const Box&)>
   tree_.search(root_, {&wanted, 1}, [&](const format::StoredBox& box, auto) { visit(box_of(box.region)); });
 }
 
-std::vector<std::vector<Box>> ArrayReader::read(std::span<const RegionRequest> requests) const {
+std::vector<std::vector<Box>> ArrayReader::read(std::span<const RegionRequest> requests,
+                                                unsigned sharers) const {
   const std::size_t cell_bytes = size_of(info_.type);
   std::vector<Region> regions;
   std::vector<Strides> strides;
@@ -65,7 +66,7 @@ std::vector<std::vector<Box>> ArrayReader::read(std::span<const RegionRequest> r
     check_type(into, info_.type);
   }
 
-  FrameReads reads = version_->new_reads(FrameReads::Staging::if_most);
+  FrameReads reads = version_->new_reads(FrameReads::Staging::if_most, sharers);
   std::vector<std::uint64_t> missing;
   missing.reserve(regions.size());
   for (const Region& region : regions) missing.push_back(*bytes_in(region, 1));

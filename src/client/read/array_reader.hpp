@@ -19,7 +19,8 @@ class ArrayReader {
 
   const ArrayInfo& info() const { return info_; }
   void boxes(const Box& region, const std::function<void(const Box&)>& visit) const;
-  std::vector<std::vector<Box>> read(std::span<const RegionRequest> requests) const;
+  /// Returns each request's gaps. `sharers` such reads at once stay within the memory of one.
+  std::vector<std::vector<Box>> read(std::span<const RegionRequest> requests, unsigned sharers = 1) const;
 
  private:
   /// Throws Invalid unless the box has the array's dimensions.

@@ -19,8 +19,13 @@ constexpr std::size_t most_ahead = 128;
 // With narrow stripes, one span has more segments than that.
 constexpr std::size_t most_ahead_in_span = 4 * most_ahead;
 constexpr std::size_t least_ahead_bytes = 64 * MiB;
-// Only smaller blocks are cut out by the nodes. A request costs about as much as sending this.
+// A request costs about as much as sending this. The nodes cut out smaller blocks, and cells of longer
+// frames.
 constexpr std::size_t request_cost_bytes = 16 * KiB;
+constexpr std::size_t part_cost_bytes = 12;
+constexpr std::size_t least_cut_gain = 3;
+// A small block in a longer frame is a part of a wide one.
+constexpr std::size_t longest_shared_frame = 128 * KiB;
 // A node reads such gaps from its disk in vain.
 constexpr std::size_t widest_cut_gap_bytes = 128 * KiB;
 
@@ -28,6 +33,17 @@ constexpr std::size_t widest_cut_gap_bytes = 128 * KiB;
 
 void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
                      std::byte* into) {
+  add_wants(extent, offset, size, into, 0);
+}
+
+void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
+                     const CellMap& cells, std::uint64_t box_offset) {
+  scatters_.push_back({&cells, box_offset});
+  add_wants(extent, offset, size, nullptr, scatters_.size());
+}
+
+void FrameReads::add_wants(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
+                           std::byte* into, std::uint32_t scatter) {
   const auto [known, added] = numbers_.try_emplace(extent.segment, segments_.size());
   if (added) segments_.push_back({extent.segment});
 
@@ -35,23 +51,34 @@ void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::ui
   std::uint32_t skip = extent.skip + offset;
   std::uint32_t place = extent.offset;
   const bool small_block = extent.length < request_cost_bytes && into != nullptr;
+  // A wide frame would cost a node ten times the CPU time of sending it, and a restart's ranks have more
+  // cores.
+  const std::uint32_t raw_bytes = extent.frame_bytes > 0 ? extent.frame_bytes : extent.skip + extent.length;
+  const bool cuts_cells = raw_bytes <= limits::frame_bytes && setup_.staging != Staging::always;
   for (auto stored = extent.frames.begin(); size > 0; place += *stored++) {
     if (skip >= frame_bytes) {
       skip -= frame_bytes;
       continue;
     }
     const std::uint32_t part = std::min(size, frame_bytes - skip);
-    wants_.push_back({known->second, place, *stored, std::exchange(skip, 0), part, 0, small_block, into});
+    const bool sparse = cuts_cells && *stored >= request_cost_bytes &&
+                        *stored <= raw_bytes + format::frame_overhead_bytes &&
+                        (scatter > 0 || (into != nullptr && least_cut_gain * part <= *stored));
+    wants_.push_back({known->second, place, *stored, std::exchange(skip, 0), part, scatter, small_block,
+                      small_block ? *stored <= longest_shared_frame : sparse, into});
     if (into != nullptr) into += part;
     size -= part;
   }
 }
 
-void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
-                     const CellMap& cells, std::uint64_t box_offset) {
-  add(extent, offset, size, nullptr);
-  scatters_.push_back({&cells, box_offset});
-  wants_.back().scatter = scatters_.size();
+template <class Visit>
+void FrameReads::visit_rows(const Want& want, const Visit& visit) const {
+  if (want.scatter == 0) return visit(CellMap::Rows{want.skip, want.size, 0, 1});
+  const auto [cells, box_offset] = scatters_[want.scatter - 1];
+  cells->visit_rows(box_offset, want.size, [&](CellMap::Rows rows) {
+    rows.at += want.skip;
+    visit(rows);
+  });
 }
 
 void FrameReads::fill() {
@@ -137,21 +164,24 @@ std::optional<FrameReads::Range> FrameReads::worth_cutting(std::span<const Want>
   const Want& first = wants.front();
   const Want* last = nullptr;
   std::size_t wanted = 0;
+  std::size_t parts = 0;
   std::size_t plain_cost = 0;
   const auto joins = [&](const Want& want) {
-    if (!want.of_small_block || want.length > ReadParts::largest_frame_bytes) return false;
+    if (!want.may_be_cut) return false;
     if (last == nullptr || want.place() == last->place()) return true;
     return want.segment == first.segment &&
            want.offset - last->offset - last->length <= widest_cut_gap_bytes &&
            want.offset + want.length - first.offset <= ReadParts::longest_range_bytes &&
-           std::cmp_less(&want - &first, ReadParts::most_parts / 2) &&
-           main_shard(frame_of(want)) == main_shard(frame_of(first));
+           parts < ReadParts::most_parts / 2 && main_shard(frame_of(want)) == main_shard(frame_of(first));
   };
   for (const Want& want : wants) {
     if (!joins(want)) break;
     if (last == nullptr || want.offset != last->offset) plain_cost += want.length;
     if (last != nullptr && want.offset > last->offset + last->length) plain_cost += request_cost_bytes;
-    wanted += want.size + sizeof(ReadParts::Part);
+    visit_rows(want, [&](const CellMap::Rows& rows) {
+      wanted += std::size_t{rows.size} * rows.count + part_cost_bytes;
+      ++parts;
+    });
     last = &want;
   }
   if (last == nullptr) return std::nullopt;
@@ -159,9 +189,10 @@ std::optional<FrameReads::Range> FrameReads::worth_cutting(std::span<const Want>
                     {&first, last + 1},
                     {},
                     true};
-  if (3 * wanted > plain_cost || wanted > range.frames.length || range.wants.size() > ReadParts::most_parts)
+  if (least_cut_gain * wanted > plain_cost || wanted > range.frames.length || parts > ReadParts::most_parts)
     return std::nullopt;
-  if (wants_.size() <= few_wants && setup_.wanted_again(frame_of(first))) return std::nullopt;
+  if (wants_.size() <= few_wants && setup_.wanted_again(range.frames, first.of_small_block))
+    return std::nullopt;
   return range;
 }
 
@@ -198,9 +229,14 @@ void FrameReads::start_cut(Fetch& fetch) const {
   protocol::ReadParts request{{frames, fetch.mode.stage, setup_.patience, true, fetch.mode.priority},
                               setup_.reader.evicted(frames.segment.id.pack.txn)};
   if (fetch.parts && fetch.parts->from_archive() == request.evicted) return;
+  fetch.cut_by_owner |= request.evicted;
   request.parts.reserve(fetch.range.wants.size());
-  for (std::uint32_t at = frames.offset; const Want& want : fetch.range.wants)
-    request.parts.push_back({want.offset - std::exchange(at, want.offset), want.skip, want.size});
+  for (std::uint32_t at = frames.offset; const Want& want : fetch.range.wants) {
+    visit_rows(want, [&](const CellMap::Rows& rows) {
+      request.parts.push_back(
+          {want.offset - std::exchange(at, want.offset), rows.at, rows.size, rows.stride, rows.count});
+    });
+  }
   fetch.parts.emplace(setup_.session.links, request);
 }
 
@@ -210,8 +246,14 @@ bool FrameReads::finish_quickly(Fetch& fetch, bool remember) {
   fetch.parts.reset();
   if (bytes.empty()) return false;
   if (!range.cut) return deliver(range, bytes, remember), true;
-  for (const std::byte* next = bytes.data(); const Want& want : range.wants)
-    std::copy_n(std::exchange(next, next + want.size), want.size, want.into);
+  for (const std::byte* next = bytes.data(); const Want& want : range.wants) {
+    if (want.scatter == 0) {
+      std::copy_n(std::exchange(next, next + want.size), want.size, want.into);
+    } else {
+      const auto [cells, box_offset] = scatters_[want.scatter - 1];
+      next = cells->scatter_rows(box_offset, want.size, next);
+    }
+  }
   return true;
 }
 
@@ -263,8 +305,14 @@ void FrameReads::run() {
   };
   const auto redirect = [&] {
     for (Fetch& fetch : pending) {
-      if (fetch.plain) setup_.reader.redirect(*fetch.plain);
-      if (fetch.parts) start_cut(fetch);
+      const Range& range = fetch.range;
+      if (range.cut && !fetch.cut_by_owner && setup_.reader.evicted(range.frames.segment.id.pack.txn))
+        fetch.plain.reset();
+      if (fetch.plain) {
+        setup_.reader.redirect(*fetch.plain);
+      } else if (range.cut) {
+        start_cut(fetch);
+      }
     }
   };
   while (!rest.empty() || !ahead.empty() || !pending.empty()) {

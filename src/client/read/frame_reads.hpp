@@ -31,7 +31,7 @@ class FrameReads {
     std::function<HostTurn()> take_turn;  ///< If set, a large fill waits for it.
     std::function<void()> after_small;    ///< If set, it follows each small read that had to fetch.
     /// Whether a frame of which a small read wants little had better be fetched whole, and remembered.
-    std::function<bool(const format::FrameRef&)> wanted_again;
+    std::function<bool(const format::FrameRef&, bool of_small_blocks)> wanted_again;
   };
   using Sink = std::function<void(const void*, std::size_t)>;
 
@@ -57,8 +57,9 @@ class FrameReads {
 
     std::uint32_t segment, offset, length;
     std::uint32_t skip, size;
-    std::uint32_t scatter : 31;  ///< Its number, from 1. If 0, the bytes go to `into`.
+    std::uint32_t scatter : 30;  ///< Its number, from 1. If 0, the bytes go to `into`.
     bool of_small_block : 1;
+    bool may_be_cut : 1;
     std::byte* into;
   };
   struct Scatter {
@@ -78,12 +79,19 @@ class FrameReads {
     ReadMode mode;
     std::optional<PartsFetch> parts;
     std::optional<SegmentReader::Pending> plain;
+    bool cut_by_owner = false;  ///< That has been tried, for an evicted segment.
   };
   struct Segment {
     format::SegmentRef ref;
     std::size_t wanted_bytes = 0;  ///< Of whole frames.
   };
 
+  /// `scatter` is as in a Want.
+  void add_wants(const format::Extent& extent, std::uint32_t offset, std::uint32_t size, std::byte* into,
+                 std::uint32_t scatter);
+  /// Visits the want's bytes as CellMap::Rows of its frame.
+  template <class Visit>
+  void visit_rows(const Want& want, const Visit& visit) const;
   /// A block in slabs comes back to each frame for each variable. Such stretches of a stream are read in the
   /// order of their frames, and put together before the sink gets them.
   void plan_gathering();

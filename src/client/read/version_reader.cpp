@@ -146,25 +146,28 @@ void VersionReader::note_small_read() {
 }
 
 // All frames of a small version fit into the cache. Of a large one, those are kept that are asked for twice.
-bool VersionReader::wanted_again(const format::FrameRef& frame) {
-  const std::uint32_t hash = format::frame_seed(frame.segment.id, frame.offset);
-  return info_.bytes <= context_->related_bytes ||
-         cut_frames_[hash % cut_frames_.size()].exchange(hash) == hash;
+// A cell's frame is larger, and among a few hundred chance brings many up twice, so it takes three times.
+bool VersionReader::wanted_again(const format::FrameRef& frames, bool of_small_blocks) const {
+  if (of_small_blocks && info_.bytes <= context_->related_bytes) return true;
+  if (const auto touches = context_->cut_frames.find(frames))
+    return ++touches->count % (of_small_blocks ? 2 : 3) == 0;
+  context_->cut_frames.insert(frames, std::make_shared<const Touches>(frames.length));
+  return false;
 }
 
-FrameReads VersionReader::new_reads(FrameReads::Staging staging) {
+FrameReads VersionReader::new_reads(FrameReads::Staging staging, unsigned sharers) {
   check_process();
   const auto take_turn = [this] {
     HostTurn turn(context_->session.network, HostTurn::Work::reading, txn_, check_interrupt);
     if (!turn.granted()) turns_stuck_ = true;
     return turn;
   };
-  return FrameReads({segments_, context_->session, context_->options.timeout, context_->early, ahead_,
-                     context_->frames, context_->crew, restart_ ? FrameReads::Staging::always : staging,
-                     std::min(context_->options.memory_bytes / 3, 32 * MiB),
-                     restart_ && !turns_stuck_ ? std::function(take_turn) : nullptr,
-                     [this] { note_small_read(); },
-                     [this](const format::FrameRef& frame) { return wanted_again(frame); }});
+  return FrameReads(
+      {segments_, context_->session, context_->options.timeout, context_->early, ahead_, context_->frames,
+       context_->crew, restart_ ? FrameReads::Staging::always : staging,
+       std::min(context_->options.memory_bytes / 3, 32 * MiB) / sharers,
+       restart_ && !turns_stuck_ ? std::function(take_turn) : nullptr, [this] { note_small_read(); },
+       [this](const format::FrameRef& frames, bool small) { return wanted_again(frames, small); }});
 }
 
 template <class Request>

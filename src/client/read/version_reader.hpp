@@ -33,11 +33,12 @@ class VersionReader {
   }
   /// Throws Invalid in a forked child.
   void check_process() const { context_->session.owner.check(); }
-  FrameReads new_reads(FrameReads::Staging staging = FrameReads::Staging::if_large);
+  /// `sharers` of them at once have the memory of one.
+  FrameReads new_reads(FrameReads::Staging staging = FrameReads::Staging::if_large, unsigned sharers = 1);
 
  private:
   void note_small_read();
-  bool wanted_again(const format::FrameRef& frame);
+  bool wanted_again(const format::FrameRef& frames, bool of_small_blocks) const;
   format::BlockEntry block(std::string_view key, format::IndexReader::Finger& finger) const;
   void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,
                    std::uint64_t size) const;
@@ -60,7 +61,6 @@ class VersionReader {
   const format::IndexReader index_;
   mutable ThreadFingers fingers_;
   ReadAhead ahead_;
-  std::array<std::atomic<std::uint32_t>, 128> cut_frames_{};  ///< Hashes of the latest.
   std::atomic<std::uint64_t> small_reads_ = 0;
 };
 

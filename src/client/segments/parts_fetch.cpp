@@ -21,7 +21,7 @@ std::uint32_t parts_checksum(const format::FrameRef& range, ByteView parts) {
 
 PartsFetch::PartsFetch(Links& links, const protocol::ReadParts& request)
     : links_(links), range_(request.frames.range), from_archive_(request.evicted) {
-  for (const auto& part : request.parts) bytes_ += part.size;
+  for (const auto& part : request.parts) bytes_ += std::size_t{part.size} * part.count;
   if (from_archive_) {
     node_ = stager_of(links, range_.segment.id);
   } else {

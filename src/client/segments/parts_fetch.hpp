@@ -1,4 +1,4 @@
-// One try at having a node cut a few small blocks out of their frames, so that only they cross the network.
+// One try at having a node cut small blocks or cells out of their frames, so that only they are sent.
 #pragma once
 
 #include "client/segments/segment_reader.hpp"

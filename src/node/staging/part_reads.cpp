@@ -11,7 +11,8 @@ using protocol::ReadParts;
 
 std::size_t bytes_of_parts(const ReadParts& request) {
   std::size_t bytes = 0;
-  for (const ReadParts::Part& part : request.parts) bytes += part.size;
+  for (const ReadParts::Part& part : request.parts)
+    bytes += std::min<std::size_t>(std::size_t{part.size} * part.count, UINT32_MAX);
   return bytes;
 }
 
@@ -23,7 +24,7 @@ Buffer cut_parts(const ReadParts& request, const Buffer& frames) {
   const Buffer scratch = Buffer::allocate(ReadParts::largest_frame_bytes);
   ByteSpan raw;
   std::byte* next = reply.data();
-  for (std::size_t at = 0; const auto& [step, skip, size] : request.parts) {
+  for (std::size_t at = 0; const auto& [step, skip, size, stride, count] : request.parts) {
     if (raw.empty() || step > 0) {
       at += step;
       if (at >= frames.size()) fail(Errc::invalid, "a part lies outside the frames");
@@ -33,8 +34,9 @@ Buffer cut_parts(const ReadParts& request, const Buffer& frames) {
       raw = scratch.span().first(sizes.raw);
       format::decode_frame(frame, raw);
     }
-    if (std::size_t{skip} + size > raw.size()) fail(Errc::invalid, "a part passes the end of its frame");
-    next = std::copy_n(raw.data() + skip, size, next);
+    if (size == 0 || count == 0 || std::size_t{stride} * (count - 1) + skip + size > raw.size())
+      fail(Errc::invalid, "a part is empty, or passes the end of its frame");
+    for (std::size_t row = 0; row < count; ++row) next = std::copy_n(&raw[skip + row * stride], size, next);
   }
   format::store(next, client::parts_checksum(range, reply.span().first(bytes)));
   return reply.holding(std::make_shared<Buffer>(frames));

@@ -1,4 +1,4 @@
-// Cuts small blocks out of their frames, for readers who want few of those that share one.
+// Cuts small blocks or cells out of their frames, for readers who want little of one.
 #pragma once
 
 #include "node/shards/shard_service.hpp"

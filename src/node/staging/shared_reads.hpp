@@ -27,7 +27,7 @@ class SharedReads {
 
  private:
   FetchCache cache_;
-  Pool loads_{32};
+  Pool loads_{128};
 };
 
 }  // namespace cairn::node

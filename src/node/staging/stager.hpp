@@ -63,7 +63,7 @@ class Stager {
   std::atomic<Millis> longest_patience_;
   // A cell read must not queue behind a restart's segments. These threads wait only for the archive and for
   // disks, never for another node's fetch, so nodes that stage from each other cannot deadlock.
-  Pool small_fetches_{16};
+  Pool small_fetches_{64};
   Budget fetch_memory_{node_.memory.archive_fetches};
   /// Held until a reply is sent. Its bytes are those of a fetch, so the two budgets have one place in the
   /// plan.
