@@ -17,6 +17,7 @@
 #include "parts/reading.f90"
 #include "parts/listing.f90"
 #include "parts/regions.f90"
+#include "parts/series.f90"
 #include "parts/devices.f90"
 #include "parts/kinds.F90"
 
@@ -36,6 +37,7 @@ module cairn
     cairn_reads, cairn_peek
   use cairn_listing
   use cairn_region_reads, only: cairn_open_array, cairn_read_many, cairn_history, cairn_regions, cairn_sample
+  use cairn_series_reads
   use cairn_devices
   use cairn_kinds
   implicit none

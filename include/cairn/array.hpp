@@ -112,4 +112,24 @@ struct Sample {
   double value = 0;                     ///< The same, converted. Of a complex number, the real part.
 };
 
+/// The cells of some regions in many versions.
+struct CAIRN_API Series {
+  std::vector<VersionInfo> versions;
+  Type type = Type::bytes;
+  std::size_t cells = 0;  ///< In each version. The regions follow each other, and each is dense.
+  std::shared_ptr<std::byte[]> values;  ///< Those of the first version, then those of the next.
+  /// For each value. False, and the value 0, if that version has no such array, or no box with the cell.
+  std::shared_ptr<bool[]> covered;
+
+  /// By places in `versions` and among the cells. Empty if not covered. Throws Invalid unless T is the type.
+  template <class T>
+  std::optional<T> at(std::size_t version, std::size_t cell) const {
+    static_assert(sizeof(T) == size_of(type_of<T>()), "no array has cells of this type");
+    const auto* value = static_cast<const T*>(place_of(version, cell, type_of<T>()));
+    return value != nullptr ? std::optional<T>(*value) : std::nullopt;
+  }
+  /// The same as a pointer, which is null if the cell is not covered.
+  const void* place_of(std::size_t version, std::size_t cell, Type wanted) const;
+};
+
 }  // namespace cairn

@@ -458,6 +458,25 @@ CAIRN_API cairn_code cairn_history(const cairn_run* run, const char* array, uint
                                    const int64_t* at, uint64_t first, uint64_t last,
                                    const cairn_sample_list** history);
 
+/// The cells of some regions in many versions.
+typedef struct cairn_series {
+  size_t count;
+  const cairn_version_info* const* versions;
+  size_t cells;  ///< In each version. The regions follow each other, and each is dense.
+  cairn_type type;
+  const void* values;  ///< Those of the first version, then those of the next.
+  /// For each value. False, and the value 0, if that version has no such array, or no box with the cell.
+  const bool* covered;
+} cairn_series;
+
+/// Like cairn_history, for many cells or regions at once, each of which is given in `order`. Gives
+/// CAIRN_INVALID if the array's type differs between those versions.
+CAIRN_API cairn_code cairn_history_many(const cairn_run* run, const char* array, const cairn_box* regions,
+                                        size_t count, cairn_order order, uint64_t first, uint64_t last,
+                                        const cairn_series** series);
+/// Converts all `count` times `cells` values, and of complex ones the real parts.
+CAIRN_API cairn_code cairn_series_as_doubles(const cairn_series* series, double* values);
+
 // ---- A run's versions ----
 
 CAIRN_API cairn_code cairn_newest(const cairn_run* run, uint64_t* id, bool* found);

@@ -309,6 +309,10 @@ class CAIRN_API Run {
   /// NotFound if there are such versions and none has the array.
   std::vector<Sample> history(std::string_view array, const Point& at, VersionId first = 0,
                               VersionId last = ~VersionId{0}) const;
+  /// The same for many cells or regions at once, each of which is given in `order`. Throws Invalid if the
+  /// array's type differs between those versions.
+  Series history_many(std::string_view array, const std::vector<Box>& regions, VersionId first = 0,
+                      VersionId last = ~VersionId{0}, Order order = Order::c) const;
 
   /// Whether a version of this many bytes, from all ranks together, would now have to wait for room.
   Advice advise(std::uint64_t bytes) const;

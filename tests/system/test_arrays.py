@@ -74,6 +74,20 @@ def test_a_cell_has_a_history(shared: Cluster, run: str) -> None:
     shared.run("history", run + "-absent", "field", 0, code=3)
 
 
+def test_cells_and_regions_have_a_history(shared: Cluster, run: str) -> None:
+    write(shared, run, 1, "fortran", "-1:2,0:2")
+    write(shared, run, 2, "c", "0:2,0:3")
+    cells = [(-1, 1), (1, 0), (1, 1), (1, 2)]
+    rows = [[*(value(1, *cell) for cell in cells[:3]), None], [None, *(value(2, *cell) for cell in cells[1:])]]
+    assert [row["values"] for row in shared.json("history", run, "field", "-1,1", "1,:")] == rows
+    lines = shared.run("history", run, "field", "-1,1", "1,:", "--first", 2).text.splitlines()
+    assert [line.split()[3:] for line in lines] == [["-1,1", "1,0", "1,1", "1,2"], ["-", *map(str, rows[1][1:])]]
+    for absent in ["field 7:9,0", "field 7,0 8,0", "other :,0"]:
+        shared.run("history", run, *absent.split(), code=3)
+    for bad in ["0,0 0", ":", "1:0,0", f"0:{2**61},0:{2**61}"]:
+        shared.run("history", run, "field", *bad.split(), code=2)
+
+
 # Each of the two boxes has 32 frames, of two planes of 128 by 128 cells each.
 @pytest.mark.parametrize("order", ["c", "fortran"])
 def test_a_region_costs_just_the_frames_that_it_touches(cluster: Cluster, run: str, order: str) -> None:

@@ -244,6 +244,22 @@ module cairn_c_functions
       integer(c_int64_t), value :: first, last
       type(c_ptr), intent(out) :: history
     end function
+    integer(c_int32_t) function c_history_many(run, array, regions, count, order, first, last, series) &
+      bind(c, name='cairn_history_many')
+      import
+      type(c_ptr), value :: run
+      character(kind=c_char), intent(in) :: array(*)
+      type(c_box), intent(in) :: regions(*)
+      integer(c_size_t), value :: count
+      integer(c_int32_t), value :: order
+      integer(c_int64_t), value :: first, last
+      type(c_ptr), intent(out) :: series
+    end function
+    integer(c_int32_t) function c_series_as_doubles(series, values) bind(c, name='cairn_series_as_doubles')
+      import
+      type(c_series), intent(in) :: series
+      real(c_double), intent(out) :: values(*)
+    end function
     integer(c_int32_t) function c_newest(run, id, found) bind(c, name='cairn_newest')
       import
       type(c_ptr), value :: run

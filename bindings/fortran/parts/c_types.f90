@@ -116,6 +116,14 @@ module cairn_c_types
     real(c_double) :: value
   end type
 
+  type, bind(c) :: c_series
+    integer(c_size_t) :: count
+    type(c_ptr) :: versions
+    integer(c_size_t) :: cells
+    integer(c_int32_t) :: type
+    type(c_ptr) :: values, covered
+  end type
+
   type, bind(c) :: c_verify_report
     integer(c_size_t) :: struct_size = 0
     integer(c_int64_t) :: segments = 0, bad_shards = 0, bad_archive_segments = 0, unreadable_segments = 0

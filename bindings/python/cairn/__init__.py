@@ -16,6 +16,7 @@ from ._export import export
 from ._native import VERSION as __version__
 from ._queue import GetQueue
 from ._run import Run
+from ._series import Series
 from ._status import (Activity, AwaitedRanks, ClusterStatus, DrainStatus, Exposure, NodeStatus, OpenStatus,
                       RoomStatus, RunStatus)
 from ._store import Store, connect, open_archive
@@ -29,9 +30,9 @@ __all__ = [
     "BufferFull", "ClusterStatus", "Commit", "Corrupt", "DeviceArray", "DrainStatus", "Error", "Exposure",
     "GetQueue", "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OnDevice", "OpenStatus",
     "OutcomeUnknown", "Participant", "PruneReport", "RecoverReport", "Refused", "Region", "Retention",
-    "RoomStatus", "Run", "RunStatus", "Sample", "Store", "Transaction", "Unavailable", "VerifyReport",
-    "Version", "VersionInfo", "VersionTimes", "WriteStats", "__version__", "connect", "export", "mpi",
-    "open_archive",
+    "RoomStatus", "Run", "RunStatus", "Sample", "Series", "Store", "Transaction", "Unavailable",
+    "VerifyReport", "Version", "VersionInfo", "VersionTimes", "WriteStats", "__version__", "connect",
+    "export", "mpi", "open_archive",
 ]
 
 # Tracebacks and help() then show the public names.

@@ -8,8 +8,9 @@ import numpy as np
 from . import _native, mpi
 from ._errors import NotFound, Refused
 from ._family import Family
+from ._series import Series, series
 from ._transaction import Transaction
-from ._values import (DTYPES, Advice, Name, Participant, PruneReport, Retention, Sample, VerifyReport,
+from ._values import (DTYPES, Advice, Box, Name, Participant, PruneReport, Retention, Sample, VerifyReport,
                       VersionInfo, version_info)
 from ._version import Version
 
@@ -136,6 +137,24 @@ class Run:
         """
         return [Sample(version_info(fields), None if raw is None else np.frombuffer(raw, DTYPES[kind]).item())
                 for fields, kind, raw in self._native.history(array, at, first, last)]
+
+    def history_cells(self, array: Name, cells: Iterable[Iterable[int]], first: int = 0,
+                      last: int | None = None) -> Series:
+        """As `history`, for many cells at once. The values have a row for each version, and a column for each
+        cell.
+
+        Raises Invalid if the array's type differs between those versions.
+        """
+        starts = [tuple(cell) for cell in cells]
+        ones = [1] * len(starts[0]) if starts else []
+        return series(self._native.history_many(array, starts, ones, first, last), (len(starts),))
+
+    def history_region(self, array: Name, region: Box, first: int = 0, last: int | None = None) -> Series:
+        """As `history_cells`. The values have an axis for the versions, and then the region's."""
+        if not isinstance(region, Box):
+            raise TypeError("a region must be a cairn.Box")
+        found = self._native.history_many(array, [region.start], region.count, first, last)
+        return series(found, region.count)
 
     def advise(self, nbytes: int) -> Advice:
         """Whether a version of this many bytes, from all ranks together, would now have to wait for room."""

@@ -80,6 +80,31 @@ py::object history(const RunHandle& self, py::handle array, py::handle cell, py:
   return to_python(self.use([&](const Run& run) { return run.history(name, at, first, last); }));
 }
 
+/// Bytes of the library's, which NumPy takes without a copy.
+struct Memory {
+  std::shared_ptr<void> bytes;
+  std::size_t size;
+
+  py::buffer_info buffer() const {
+    return {static_cast<std::uint8_t*>(bytes.get()), static_cast<py::ssize_t>(size)};
+  }
+};
+
+py::object history_many(const RunHandle& self, py::handle array, py::handle starts, py::handle count,
+                        py::handle from, py::handle to) {
+  const std::string name = to_text(array, "the array's name");
+  const Point counts = to_point(count);
+  std::vector<Box> regions;
+  for (const py::handle start : starts) regions.push_back({to_point(start), counts});
+  const VersionId first = to_version(from);
+  const VersionId last = to.is_none() ? ~VersionId{0} : to_version(to);
+  const Series series =
+      self.use([&](const Run& run) { return run.history_many(name, regions, first, last); });
+  const std::size_t cells = series.versions.size() * series.cells;
+  return py::make_tuple(to_python(series.versions), to_python(series.type),
+                        Memory{series.values, cells * size_of(series.type)}, Memory{series.covered, cells});
+}
+
 py::object advise(const RunHandle& self, py::handle size) {
   const auto bytes = to_whole<std::uint64_t>(size, "the size");
   return to_python(self.use([&](const Run& run) { return run.advise(bytes); }));
@@ -133,6 +158,7 @@ py::object verify(const RunHandle& self, py::handle id) {
 }  // namespace
 
 void define_run(py::module_& module) {
+  py::class_<Memory>(module, "Memory", py::module_local(), py::buffer_protocol()).def_buffer(&Memory::buffer);
   define_class<RunHandle>(module, "Run")
       .def("name", getter<&Run::name, Run>)
       .def("begin", begin)
@@ -145,6 +171,7 @@ void define_run(py::module_& module) {
       .def("wait_next", wait_next)
       .def("versions", getter<&Run::versions, Run>)
       .def("history", history)
+      .def("history_many", history_many)
       .def("advise", advise)
       .def("outcome", outcome)
       .def("abort", abort)

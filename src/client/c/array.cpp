@@ -1,6 +1,7 @@
 #include <algorithm>
 
 #include "client/c/handles.hpp"
+#include "client/cells/to_doubles.hpp"
 
 using namespace cairn;
 using namespace cairn::c;
@@ -26,15 +27,19 @@ cairn_array_info view(const ArrayInfo& info) {
           view(info.bounds)};
 }
 
+Order order_from(cairn_order order) {
+  if (order != CAIRN_ORDER_C && order != CAIRN_ORDER_FORTRAN)
+    fail(Errc::invalid, "{} is not an order", order);
+  return static_cast<Order>(order);
+}
+
 Target cells_from(const cairn_cells* cells, const Box& box) {
   const auto& [data, their_type, order, held, strides] = given(cells, "the cairn_cells");
   const Type type = memory_type_from(their_type).value_or(Type::bytes);
   if (held != nullptr && strides != nullptr) fail(Errc::invalid, "cells have either `held` or `strides`");
   if (strides != nullptr) return {data, type, {strides, strides + box.start.size()}};
-  if (order != CAIRN_ORDER_C && order != CAIRN_ORDER_FORTRAN)
-    fail(Errc::invalid, "{} is not an order", order);
-  if (held != nullptr) return cells_within(box, box_from(held), data, type, static_cast<Order>(order));
-  return {data, type, order == CAIRN_ORDER_C ? Point() : strides_of(box.count, type, Order::fortran)};
+  if (held != nullptr) return cells_within(box, box_from(held), data, type, order_from(order));
+  return {data, type, order_from(order) == Order::c ? Point() : strides_of(box.count, type, Order::fortran)};
 }
 
 void read(const Array& array, const std::vector<RegionRequest>& regions, const cairn_gaps** gaps) {
@@ -149,5 +154,31 @@ cairn_code cairn_history(const cairn_run* run, const char* array, uint32_t dimen
           of(run).history(text(array, "the array's name"), {cell.begin(), cell.end()}, first, last));
       return cairn_sample_list{samples.size(), arena.array(samples, show)};
     });
+  });
+}
+
+cairn_code cairn_history_many(const cairn_run* run, const char* array, const cairn_box* regions, size_t count,
+                              cairn_order order, uint64_t first, uint64_t last, const cairn_series** series) {
+  return guarded([&] {
+    auto& result = cleared(series);
+    std::vector<Box> boxes;
+    for (const cairn_box& region : given(regions, count, "the list of regions"))
+      boxes.push_back(box_from(&region));
+    result = publish([&](Arena& arena) {
+      const Series& ours = arena.keep(
+          of(run).history_many(text(array, "the array's name"), boxes, first, last, order_from(order)));
+      const auto show = [&](const VersionInfo& info) { return arena.view(info); };
+      return cairn_series{ours.versions.size(), arena.array(ours.versions, show),
+                          ours.cells,           static_cast<cairn_type>(ours.type),
+                          ours.values.get(),    ours.covered.get()};
+    });
+  });
+}
+
+cairn_code cairn_series_as_doubles(const cairn_series* series, double* values) {
+  return guarded([&] {
+    const cairn_series& theirs = given(series, "the series");
+    const std::size_t count = given(values, theirs.count * theirs.cells, "the place for the values").size();
+    client::to_doubles(static_cast<Type>(theirs.type), theirs.values, {values, count});
   });
 }

@@ -98,6 +98,11 @@ _Static_assert(AT(version, 0, 8) && AT(covered, 8, 1) && AT(type, 12, 4) && AT(c
                    AT(value, 24, 8),
                "");
 #undef T
+#define T cairn_series
+_Static_assert(AT(count, 0, 8) && AT(versions, 8, 8) && AT(cells, 16, 8) && AT(type, 24, 4) &&
+                   AT(values, 32, 8) && AT(covered, 40, 8),
+               "");
+#undef T
 #define T cairn_sample_list
 _Static_assert(AT(count, 0, 8) && AT(samples, 8, 8), "");
 #undef T
@@ -231,6 +236,9 @@ cairn_code cairn_read(const cairn_array*, const cairn_box*, const cairn_cells*, 
 cairn_code cairn_read_many(const cairn_array*, const cairn_region_request*, size_t, const cairn_gaps**);
 cairn_code cairn_history(const cairn_run*, const char*, uint32_t, const int64_t*, uint64_t, uint64_t,
                          const cairn_sample_list**);
+cairn_code cairn_history_many(const cairn_run*, const char*, const cairn_box*, size_t, cairn_order, uint64_t,
+                              uint64_t, const cairn_series**);
+cairn_code cairn_series_as_doubles(const cairn_series*, double*);
 cairn_code cairn_newest(const cairn_run*, uint64_t*, bool*);
 cairn_code cairn_newest_fit(const cairn_run*, uint64_t*, bool*);
 cairn_code cairn_wait_next(const cairn_run*, const uint64_t*, int64_t, uint64_t*, bool*);

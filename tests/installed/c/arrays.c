@@ -95,5 +95,18 @@ int main(void) {
         history->samples[1]->version->version == 2);
   cairn_free(history);
   FAILS(cairn_history(run, "roh", 2, (int64_t[]){3, 1}, 0, UINT64_MAX, &history), CAIRN_NOT_FOUND, "roh");
+
+  const cairn_series* series;
+  const cairn_box regions[] = {{2, {2, 0}, {2, 2}}, {2, {99, 0}, {1, 1}}};
+  double wide[10];
+  OK(cairn_history_many(run, "rho", regions, 2, CAIRN_ORDER_FORTRAN, 0, UINT64_MAX, &series));
+  CHECK(series->count == 2 && series->cells == 5 && series->type == CAIRN_F64 &&
+        series->versions[1]->version == 2);
+  CHECK(series->covered[3] && !series->covered[4] && !series->covered[5 + 3]);
+  OK(cairn_series_as_doubles(series, wide));
+  CHECK(((const double*)series->values)[1] == 300 && wide[2] == 201 && wide[3] == 301);
+  cairn_free(series);
+  FAILS(cairn_history_many(run, "rho", NULL, 2, CAIRN_ORDER_C, 0, UINT64_MAX, &series), CAIRN_INVALID,
+        "regions");
   cairn_close_run(run);
 }

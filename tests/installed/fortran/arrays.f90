@@ -119,6 +119,7 @@ contains
   subroutine other_kinds()
     type(cairn_array_info), allocatable :: listed(:)
     type(cairn_sample), allocatable :: samples(:)
+    type(cairn_series) :: series
     complex :: psi(2)
 
     call cairn_list_arrays(version, listed)
@@ -134,9 +135,12 @@ contains
     call check(all(psi == [(1.0, 2.0), (3.0, 4.0)]), 'complex cells that were saved as pairs')
     call cairn_history(run, 'ids', [far], samples)
     call check(size(samples) == 1 .and. samples(1)%exact == huge(far), 'a 64-bit cell')
+    call cairn_history_many(run, 'ids', reshape([far], [1, 1]), series)
+    call check(series%exact(1, 1) == huge(far), 'a series of 64-bit cells')
   end subroutine
 
   subroutine on_a_base()
+    type(cairn_series) :: series
     type(cairn_sample), allocatable :: samples(:)
 
     call cairn_begin(run, 2, tx, base=1, time=1.5d0)
@@ -153,6 +157,13 @@ contains
     call cairn_history(run, 'rho', [3, 7], samples, first=2)
     call check(size(samples) == 1 .and. samples(1)%value == 307 .and. samples(1)%version%time == 1.5d0, &
       'a base')
+    call cairn_history_many(run, 'rho', [cairn_box([2, 6], [3, 7])], series)
+    call check(all(series%values(:, 1) == [206, 306, 207, 307]), 'a series of a region')
+    call check(all(series%covered(:, 2) .eqv. [.false., .false., .true., .true.]), 'its gap')
+    call cairn_history_many(run, 'rho', reshape([3, 7, 2, 7], [2, 2]), series, first=2)
+    call check(all(series%values(:, 1) == [307, 207]) .and. series%versions(1)%time == 1.5d0, 'a series of cells')
+    call cairn_history_many(run, 'rho', reshape([3, 7], [2, 1]), series, first=9)
+    call check(size(series%versions) == 0 .and. size(series%covered) == 0, 'a series of no versions')
   end subroutine
 
 end program
