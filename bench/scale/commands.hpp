@@ -52,6 +52,9 @@ void check_shards(const std::filesystem::path& cluster, const ShardsOptions& opt
 /// Writes tiny versions of the run "records" with the largest attributes, and does not wait for the drain.
 void write_records(const std::filesystem::path& cluster, std::uint64_t versions);
 
+/// Times versions whose keys have 64 bytes each, beside the same bytes in one block a rank.
+void run_small_blocks(const std::filesystem::path& cluster, const MeshOptions& mesh);
+
 /// Has all ranks of a job restart. One comes that many seconds after the others.
 void run_meeting(const std::filesystem::path& cluster, std::uint32_t ranks, std::uint32_t seconds);
 

@@ -75,6 +75,10 @@ int main(int argc, char** argv) try {
   meeting->add_option("--seconds", seconds, "Until the last comes")->check(CLI::Range(1, 600));
   meeting->callback([&] { run_meeting(folder, writers, seconds); });
 
+  CLI::App* small = command("small", "Time versions of many small blocks", cluster);
+  add_mesh(small);
+  small->callback([&] { run_small_blocks(folder, mesh); });
+
   std::uint64_t commits = 7;
   CLI::App* crowd = command("commit", "Have many simulated ranks commit together", cluster);
   add_mesh(crowd);

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <bit>
 #include <chrono>
 #include <cstdint>
@@ -29,10 +30,22 @@ constexpr bool is = false;
 template <template <class...> class Template, class... Args>
 constexpr bool is<Template<Args...>, Template> = true;
 
+template <class Number>
+constexpr std::size_t most_varint_bytes = (8 * sizeof(Number) + 6) / 7;
+
+/// Returns the end of what it wrote.
+template <class Number = std::uint64_t>
+char* write_varint(char* out, std::type_identity_t<Number> value) {
+  for (; value >= 0x80; value >>= 7) *out++ = static_cast<char>(value | 0x80);
+  *out++ = static_cast<char>(value);
+  return out;
+}
+
 template <class Number = std::uint64_t>
 void put_varint(std::string& out, std::type_identity_t<Number> value) {
-  for (; value >= 0x80; value >>= 7) out.push_back(static_cast<char>(value | 0x80));
-  out.push_back(static_cast<char>(value));
+  if (value < 0x80) return out.push_back(static_cast<char>(value));
+  std::array<char, most_varint_bytes<Number>> bytes;
+  out.append(bytes.data(), write_varint<Number>(bytes.data(), value) - bytes.data());
 }
 
 /// Consumes bytes from the front of a view. Throws Corrupt when they run out or make no sense.
@@ -45,17 +58,10 @@ class Reader {
 
   template <class Number = std::uint64_t>
   Number varint(std::type_identity_t<Number> most = ~Number{0}) {
-    constexpr int bits = 8 * sizeof(Number);
-    Number value = 0;
-    for (int shift = 0; shift < bits; shift += 7) {
-      const auto byte = static_cast<std::uint8_t>(take(1)[0]);
-      if (shift + 7 > bits && byte >> (bits - shift) != 0) break;
-      value |= Number{byte & 0x7fU} << shift;
-      if (byte >= 0x80) continue;
-      if (value > most) break;
-      return value;
-    }
-    fail(Errc::corrupt, "a number in a record is out of range");
+    const std::uint8_t first = rest_.empty() ? 0x80 : rest_.front();
+    if (first >= 0x80 || first > most) return long_varint<Number>(most);
+    rest_.remove_prefix(1);
+    return first;
   }
 
   std::string_view take(std::uint64_t size) {
@@ -66,6 +72,23 @@ class Reader {
   }
 
  private:
+  template <class Number>
+  [[gnu::noinline]] Number long_varint(Number most) {
+    constexpr int bits = 8 * sizeof(Number);
+    Reader in = *this;
+    Number value = 0;
+    for (int shift = 0; shift < bits; shift += 7) {
+      const auto byte = static_cast<std::uint8_t>(in.take(1)[0]);
+      if (shift + 7 > bits && byte >> (bits - shift) != 0) break;
+      value |= Number{byte & 0x7fU} << shift;
+      if (byte >= 0x80) continue;
+      if (value > most) break;
+      *this = in;
+      return value;
+    }
+    fail(Errc::corrupt, "a number in a record is out of range");
+  }
+
   std::string_view rest_;
 };
 

@@ -37,8 +37,8 @@ void check(const Extent& extent) {
   }
 }
 
-void put_fixed(std::string& out, std::uint32_t value, int bytes) {
-  for (; bytes > 0; --bytes, value >>= 8) out.push_back(static_cast<char>(value));
+void put_fixed(char*& out, std::uint32_t value, int bytes) {
+  for (; bytes > 0; --bytes, value >>= 8) *out++ = static_cast<char>(value);
 }
 
 std::uint32_t get_fixed(serial::Reader& in, int bytes) {
@@ -50,17 +50,22 @@ std::uint32_t get_fixed(serial::Reader& in, int bytes) {
 
 // Neighbouring keys can come from any ranks. So all that they still have in common comes first, where it
 // compresses to one repeat, and the rest takes no more bytes than it needs.
-void put_extent(std::string& out, const Extent& extent) {
+void put_extent(std::string& value, const Extent& extent) {
   static_assert(limits::segment_bytes < 1U << 24);
   const auto& [id, length, placement] = extent.segment;
-  const auto put = [&](auto... numbers) { (serial::put(out, numbers), ...); };
+  std::array<char, 13 * serial::most_varint_bytes<std::uint64_t>> fields;
+  char* out = fields.data();
+  const auto put = [&](auto... numbers) {
+    ((out = serial::write_varint(out, static_cast<std::uint64_t>(numbers))), ...);
+  };
   put(extent.length, extent.frame_bytes, extent.frames.size(), id.pack.txn, placement.slots, extent.skip);
   put(id.pack.rank, id.pack.number, placement.group);
   put_fixed(out, id.pack.nonce, 4);
   put_fixed(out, id.offset, 4);
   put_fixed(out, length, 3);
   put_fixed(out, extent.offset, 3);
-  for (const std::uint32_t frame : extent.frames) put(frame);
+  value.append(fields.data(), out - fields.data());
+  for (const std::uint32_t frame : extent.frames) serial::put(value, frame);
 }
 
 Extent get_extent(serial::Reader& in) {
@@ -169,21 +174,28 @@ std::string prefix_end(std::string prefix) {
   return prefix;
 }
 
-std::string encode_block(const BlockEntry& entry) {
-  std::string value;
-  value.reserve(usual_value_bytes);
-  serial::put(value, entry.layout);
+std::string encode_layout(const Layout& layout) {
+  std::string value = serial::encode(layout);
   // Most entries spare the byte that would say that there are no fields. The first is the layout's length.
-  if (entry.layout.fields.empty()) {
+  if (layout.fields.empty()) {
     value.pop_back();
     --value.front();
   }
-  serial::put(value, entry.size);
-  if (entry.first) {
-    put_extent(value, *entry.first);
+  return value;
+}
+
+void finish_block(std::string& value, std::uint32_t rank, std::uint64_t size, const Extent* first) {
+  serial::put(value, size);
+  if (first != nullptr) {
+    put_extent(value, *first);
   } else {
-    serial::put(value, entry.rank);
+    serial::put(value, rank);
   }
+}
+
+std::string encode_block(const BlockEntry& entry) {
+  std::string value = encode_layout(entry.layout);
+  finish_block(value, entry.rank, entry.size, entry.first ? &*entry.first : nullptr);
   return value;
 }
 

@@ -4,14 +4,19 @@
 
 #include "base/text.hpp"
 #include "client/segments/key_chunks.hpp"
+#include "client/write/text_sort.hpp"
 #include "format/array/box_key.hpp"
+#include "format/prefix.hpp"
 
 namespace cairn::client {
 
 std::size_t KeyList::add_block(std::string_view key, const Layout& layout, bool box) {
-  const auto [known, fresh] =
-      layout_numbers_.try_emplace({layout.type, layout.shape, layout.fields}, layouts_.size());
-  if (fresh) layouts_.push_back(layout);
+  const auto parts = std::tie(layout.type, layout.shape, layout.fields);
+  auto known = layout_numbers_.find(parts);
+  if (known == layout_numbers_.end()) {
+    known = layout_numbers_.emplace(parts, layouts_.size()).first;
+    layouts_.push_back(format::encode_layout(layout));
+  }
   blocks_.push_back({.key_offset = keys_.size(),
                      .key_length = static_cast<std::uint32_t>(key.size()),
                      .layout = known->second,
@@ -67,38 +72,32 @@ std::string_view KeyList::key_of(const Block& block) const {
   return std::string_view(keys_).substr(block.key_offset, block.key_length);
 }
 
-format::BlockEntry KeyList::entry_of(const Block& block, std::uint32_t rank) const {
-  format::BlockEntry entry{rank, 0, layouts_[block.layout]};
-  for (std::size_t i = 0; i < block.stretches; ++i) entry.size += stretches_[block.first_stretch + i].length;
-  if (block.stretches > 0) entry.first = extent_of(stretches_[block.first_stretch]);
-  return entry;
+void KeyList::describe_stretch(const Stretch& stretch, format::Extent& extent) const {
+  const Frame& first = frames_[stretch.first_frame];
+  extent = {segments_[first.segment], first.offset,        stretch.skip,
+            stretch.length,           stretch.frame_bytes, std::move(extent.frames)};
+  extent.frames.resize(stretch.frames);
+  for (std::size_t i = 0; i < stretch.frames; ++i) extent.frames[i] = frames_[stretch.first_frame + i].stored;
 }
 
-format::Extent KeyList::extent_of(const Stretch& stretch) const {
-  const Frame& first = frames_[stretch.first_frame];
-  format::Extent extent{segments_[first.segment], first.offset, stretch.skip, stretch.length,
-                        stretch.frame_bytes};
-  for (std::size_t i = 0; i < stretch.frames; ++i)
-    extent.frames.push_back(frames_[stretch.first_frame + i].stored);
-  return extent;
+std::vector<const KeyList::Block*> KeyList::in_order(bool boxes) const {
+  std::vector<const Block*> blocks;
+  for (const Block& block : blocks_) {
+    if (block.box == boxes) blocks.push_back(&block);
+  }
+  const auto key = [this](const Block* block) { return key_of(*block); };
+  // Keys often come in order but for the last few.
+  const auto unordered = std::ranges::is_sorted_until(blocks, {}, key);
+  sort_by_text(std::span(unordered, blocks.end()), key);
+  std::ranges::inplace_merge(blocks, unordered, {}, key);
+  return blocks;
 }
 
 SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party,
                          const std::optional<Erasures>& erasures) const {
-  std::vector<const Block*> boxes;
-  std::vector<const Block*> blocks;
-  for (const Block& block : blocks_) (block.box ? boxes : blocks).push_back(&block);
+  const std::vector<const Block*> boxes = in_order(true);
+  const std::vector<const Block*> blocks = in_order(false);
   const auto key = [this](const Block* block) { return key_of(*block); };
-  std::ranges::sort(boxes, {}, key);
-  // Keys often come in order but for the last few, which is a slow case for a plain sort.
-  const auto unordered = std::ranges::is_sorted_until(blocks, {}, key);
-  std::ranges::sort(unordered, blocks.end(), {}, key);
-  std::vector<const Block*> merged(blocks.size());
-  std::ranges::merge(blocks.begin(), unordered, unordered, blocks.end(), merged.begin(), {}, key, key);
-  blocks = std::move(merged);
-  if (const auto twice = std::ranges::adjacent_find(blocks, {}, key); twice != blocks.end()) {
-    fail(Errc::aborted, "rank {} put the key {} twice", rank, quote(key(*twice)));
-  }
   if (const auto twice = std::ranges::adjacent_find(boxes, {}, key); twice != boxes.end()) {
     const format::ArrayKey box = format::parse_array_key(key(*twice)).value();
     fail(Errc::aborted, "rank {} put the box {} of the array {} twice, and boxes must not overlap", rank,
@@ -109,29 +108,58 @@ SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party,
   SortedKeys sorted;
   ChunkWriter chunks([&](protocol::KeyChunk chunk) { sorted.chunks.push_back(std::move(chunk)); });
   auto erasure = erasures ? erasures->begin() : Erasures::const_iterator();
-  const auto add = [&](std::string_view index_key, std::string_view value) {
+  const auto add = [&](std::string_view index_key, std::string_view entry) {
     for (; erasures && erasure != erasures->end() && *erasure <= index_key; ++erasure, ++sorted.entries)
       chunks.add(*erasure, {});
-    chunks.add(index_key, value);
+    chunks.add(index_key, entry);
     ++sorted.entries;
+  };
+  format::Extent extent;
+  std::string value;
+  const auto value_of = [&](const Block& block) -> std::string_view {
+    std::uint64_t size = 0;
+    for (std::size_t i = 0; i < block.stretches; ++i) size += stretches_[block.first_stretch + i].length;
+    if (block.stretches > 0) describe_stretch(stretches_[block.first_stretch], extent);
+    value = layouts_[block.layout];
+    format::finish_block(value, rank, size, block.stretches > 0 ? &extent : nullptr);
+    return value;
   };
   const auto add_extents = [&](const Block& block, const auto& extent_key) {
     std::uint64_t end = 0;
     for (std::size_t i = 0; i < block.stretches; ++i) {
       const Stretch& stretch = stretches_[block.first_stretch + i];
       end += stretch.length;
-      if (i > 0) add(extent_key(key_of(block), end), format::encode_extent(extent_of(stretch)));
+      if (i == 0) continue;
+      describe_stretch(stretch, extent);
+      add(extent_key(key_of(block), end), format::encode_extent(extent));
     }
   };
   // On a base, erasures come first, since what is replaced may have been cut elsewhere.
   for (const Block* box : boxes) {
     if (erasures) add(key(box), {});
-    add(key(box), format::encode_block(entry_of(*box, rank)));
+    add(key(box), value_of(*box));
     add_extents(*box, format::box_extent_key);
   }
-  for (const Block* block : blocks)
-    add(format::block_key(key(block)), format::encode_block(entry_of(*block, rank)));
-  for (const Block* block : blocks) {
+  std::string block_key = format::block_key({});
+  const std::size_t kind_bytes = block_key.size();
+  std::vector<const Block*> with_extents;
+  for (std::size_t i = 0; i < blocks.size(); ++i) {
+    // Blocks that were put in another order lie all over the memory.
+    constexpr std::size_t ahead = 8;
+    if (i + 2 * ahead < blocks.size()) {
+      __builtin_prefetch(blocks[i + 2 * ahead]);
+      const Block& soon = *blocks[i + ahead];
+      __builtin_prefetch(&keys_[soon.key_offset]);
+      if (soon.stretches > 0) __builtin_prefetch(&stretches_[soon.first_stretch]);
+    }
+    const Block* block = blocks[i];
+    if (i > 0 && key(block) == key(blocks[i - 1]))
+      fail(Errc::aborted, "rank {} put the key {} twice", rank, quote(key(block)));
+    format::advance_key(block_key, kind_bytes, key(block));
+    add(block_key, value_of(*block));
+    if (erasures || block->stretches > 1) with_extents.push_back(block);
+  }
+  for (const Block* block : with_extents) {
     if (erasures) add(format::extent_key(key(block), 0), {});
     add_extents(*block, format::extent_key);
   }

@@ -66,12 +66,14 @@ class KeyList {
   };
 
   std::string_view key_of(const Block& block) const;
-  format::BlockEntry entry_of(const Block& block, std::uint32_t rank) const;
-  format::Extent extent_of(const Stretch& stretch) const;
+  std::vector<const Block*> in_order(bool boxes) const;
+  /// It reuses the extent's memory.
+  void describe_stretch(const Stretch& stretch, format::Extent& extent) const;
 
   std::string keys_;
-  std::vector<Layout> layouts_;
-  std::map<std::tuple<Type, std::vector<std::uint64_t>, std::string>, std::uint32_t> layout_numbers_;
+  std::vector<std::string> layouts_;  ///< Encoded.
+  std::map<std::tuple<Type, std::vector<std::uint64_t>, std::string>, std::uint32_t, std::less<>>
+      layout_numbers_;
   std::deque<Block> blocks_;
   std::deque<Stretch> stretches_;
   std::deque<Frame> frames_;

@@ -155,7 +155,11 @@ void PutQueue::copy_dense(Piece piece, ByteView bytes) {
 }
 
 void PutQueue::copy(std::string_view key, ByteView bytes, const Layout& layout) {
-  copy_dense({std::string(key), layout}, bytes);
+  if (bytes.size() >= own_frame_bytes) return copy_dense({std::string(key), layout}, bytes);
+  // There may be millions, so a piece is moved only once.
+  Piece piece{std::string(key), layout, room(bytes.size()), true};
+  std::ranges::copy(bytes, piece.bytes.data());
+  add(std::move(piece));
 }
 
 void PutQueue::copy_cells(Piece piece, const CellMap& cells) {
@@ -207,11 +211,12 @@ Buffer PutQueue::room(std::size_t bytes) {
     charge(round_up(bytes, page_bytes));
     return Buffer::allocate(bytes);
   }
-  if (spare_.size() < bytes) {
+  if (shared_.size() - shared_used_ < bytes) {
     charge(shared_bytes);
-    spare_ = Buffer::allocate(shared_bytes);
+    shared_ = Buffer::allocate(shared_bytes);
+    shared_used_ = 0;
   }
-  return std::exchange(spare_, spare_.slice(bytes, spare_.size() - bytes)).slice(0, bytes);
+  return shared_.slice(std::exchange(shared_used_, shared_used_ + bytes), bytes);
 }
 
 void PutQueue::charge(std::size_t bytes) {
@@ -228,17 +233,19 @@ void PutQueue::charge(std::size_t bytes) {
   charged_ += bytes;
 }
 
-void PutQueue::add(Piece piece, bool borrowed) {
+void PutQueue::add(Piece&& piece, bool borrowed) {
   if (!borrowed && !piece.bytes.empty()) open_.copies.push_back(open_.pieces.size());
   open_bytes_ += piece.bytes.size();
+  // A batch that has a few is likely to fill.
+  if (open_.pieces.size() == batch_pieces / 16) open_.pieces.reserve(batch_pieces);
   open_.pieces.push_back(std::move(piece));
   if (open_bytes_ >= batch_bytes_ || open_.pieces.size() >= batch_pieces) hand_over();
 }
 
 void PutQueue::hand_over() {
   Batch full = std::exchange(open_, {});
-  spare_ = {};
-  charged_ = open_bytes_ = 0;
+  shared_ = {};
+  shared_used_ = charged_ = open_bytes_ = 0;
   if (!full.pieces.empty()) spool_.add(std::move(full));
 }
 

@@ -49,7 +49,7 @@ class PutQueue {
   Buffer room(std::size_t bytes);
   /// Counts that much memory as the open batch's, or as a new one's.
   void charge(std::size_t bytes);
-  void add(Piece piece, bool borrowed = false);
+  void add(Piece&& piece, bool borrowed = false);
   void hand_over();
 
   Context& context_;
@@ -61,7 +61,8 @@ class PutQueue {
 
   Buffer streamed_;  ///< For a source to fill. Only a full one is handed on.
   Batch open_;
-  Buffer spare_;  ///< What is left of the buffer that the batch's small pieces share.
+  Buffer shared_;  ///< By the batch's small pieces.
+  std::size_t shared_used_ = 0;
   std::size_t charged_ = 0;
   std::size_t open_bytes_ = 0;  ///< Borrowed ones too.
 

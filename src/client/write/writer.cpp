@@ -469,6 +469,9 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
     sent_at = hand_in_early(keys, receipt);
   }
   (early ? receipt.last_holdings : receipt.holdings) = segments.finish();
+  commit::HoldingSet told;
+  told.add(receipt.holdings);
+  std::erase_if(receipt.last_holdings, std::bind_front(&commit::HoldingSet::covers, &told));
   const Instant settled = std::max(sealed, segments.last_settled());
   context_.effort_budget.waited(settled - sealed);
   if (list.move_segments(segments.moved())) {

@@ -11,10 +11,28 @@ bool HoldingSet::Joined::agrees_with(const Joined& other) const {
   return true;
 }
 
-void HoldingSet::add(const Holding& holding) {
+HoldingSet::Joined HoldingSet::Joined::of(const Holding& holding) {
   Joined given{holding.placement.slots};
   for (const Holder& holder : holding.holders) given.holders.at(holder.slot) = holder;
+  return given;
+}
 
+bool HoldingSet::covers(const Holding& holding) const {
+  const auto group = groups_.find(holding.placement.group_number());
+  const Joined given = Joined::of(holding);
+  return group != groups_.end() && std::ranges::any_of(group->second, [&](const Joined& known) {
+           const auto within = [&](std::uint16_t slots) {
+             return std::ranges::any_of(known.stripes,
+                                        [&](std::uint16_t wider) { return (slots & ~wider) == 0; });
+           };
+           return known.agrees_with(given) &&
+                  (holding.stripes.empty() ? within(given.slots)
+                                           : std::ranges::all_of(holding.stripes, within));
+         });
+}
+
+void HoldingSet::add(const Holding& holding) {
+  const Joined given = Joined::of(holding);
   std::vector<Joined>& group = groups_[holding.placement.group_number()];
   const auto fitting = std::ranges::find_if(group, std::bind_front(&Joined::agrees_with, &given));
   Joined& into = fitting != group.end() ? *fitting : group.emplace_back();

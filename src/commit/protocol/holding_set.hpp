@@ -15,6 +15,8 @@ class HoldingSet {
   void add(const std::vector<Holding>& holdings) {
     for (const Holding& holding : holdings) add(holding);
   }
+  /// Whether each of its segments lies on holders of one segment here, and so is safe whenever that is.
+  bool covers(const Holding& holding) const;
   std::vector<Holding> joined() const;
 
  private:
@@ -25,6 +27,7 @@ class HoldingSet {
     std::array<std::optional<Holder>, group_slots> holders;
     std::set<std::uint16_t> stripes;
 
+    static Joined of(const Holding& holding);
     bool agrees_with(const Joined& other) const;
   };
 

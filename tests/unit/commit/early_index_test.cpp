@@ -116,5 +116,47 @@ TEST_F(EarlyIndex, IsBuiltAgainOnceRevisedKeysHaveCome) {
   EXPECT_EQ(builds[1].sources.at(1).revised, std::set<PartyId>{2});
 }
 
+TEST(Holdings, CoverOnlyWhatLiesOnTheSameHoldersOfOneSegment) {
+  const auto on = [](std::initializer_list<std::uint8_t> slots) {
+    Holding holding;
+    for (const std::uint8_t slot : slots) {
+      holding.placement.slots |= 1U << slot;
+      holding.holders.push_back({slot, slot, 1});
+    }
+    return holding;
+  };
+  HoldingSet known;
+  known.add({on({0, 1, 2, 3}), on({3, 4, 5})});
+  const Holding inside = on({0, 1, 3});
+  EXPECT_TRUE(known.covers(inside));
+  EXPECT_FALSE(known.covers(on({2, 3, 4})));
+  std::array others{inside, inside, inside};
+  others[0].holders.pop_back();
+  others[1].holders.back().boot = 2;
+  others[2].placement.group = 1;
+  for (const Holding& other : others) EXPECT_FALSE(known.covers(other));
+}
+
+TEST(ManyVerdicts, LeaveAHomeBeforeItsTasksStart) {
+  Rig rig;
+  rig.log_answers = true;
+  rig.fail_over();
+  rig.pass(1s);
+  constexpr std::uint32_t ranks = 200;
+  for (std::uint32_t rank = 0; rank < ranks; ++rank)
+    rig.report(rank % Rig::nodes, writer_of(1 + rank, 1, rank, ranks));
+  rig.settle();
+  for (std::uint32_t rank = 0; rank < ranks; ++rank) {
+    Report writer = finished(writer_of(1 + rank, 1, rank, ranks));
+    writer.writing->txn = rig.verdicts.at(1).txn;
+    rig.report(rank % Rig::nodes, writer);
+  }
+  rig.settle();
+  EXPECT_EQ(rig.verdicts.at(ranks).state, State::committed);
+  EXPECT_EQ(rig.drains, 0);
+  rig.pass(100ms);
+  EXPECT_GT(rig.drains, 0);
+}
+
 }  // namespace
 }  // namespace cairn::commit
