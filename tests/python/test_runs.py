@@ -137,9 +137,18 @@ def test_marks_and_retention(run: cairn.Run) -> None:
     assert run.prune(keep_last=1, keep_every=3).pruned == [2]
     pytest.raises(cairn.NotFound, run.open, 2)
     pytest.raises(cairn.Invalid, run.prune)
-    for rule in (cairn.Retention(keep_last=9, keep_every=2), None):
+    for rule in (cairn.Retention(keep_last=9, keep_every=2), cairn.Retention(keep_within=900.5), None):
         run.set_retention(rule)
         assert run.retention() == rule
+
+
+def test_a_step_names_a_version(run: cairn.Run) -> None:
+    for step in (10, 20):
+        with run.begin_next(step=step) as transaction:
+            transaction.put("key", b"data")
+    assert run.at_step(20) == 2
+    pytest.raises(cairn.NotFound, run.at_step, 2)
+    pytest.raises(cairn.NotFound, run.open, 20).match("at_step")
 
 
 def test_tiers(run: cairn.Run) -> None:

@@ -59,6 +59,14 @@ def test_distant_boxes_are_printed_in_order(shared: Cluster, run: str, far: tupl
         f"{x},{y},{z} {value(1, x, y, z)}" for x, y, z in cells]
 
 
+def test_steps_bound_a_history(shared: Cluster, run: str) -> None:
+    write(shared, run, 1, "c", "0:4")
+    for version in range(2, 6):
+        shared.run("put", run, version, "--base", 1, "--step", 100 * version)
+    samples = shared.json("history", run, "field", 1, "--first", "step:300", "--last", "step:450")
+    assert [sample["step"] for sample in samples] == [300, 400]
+
+
 def test_a_cell_has_a_history(shared: Cluster, run: str) -> None:
     for version, box in enumerate(["-4:4", "0:4", "-9:0"], start=1):
         write(shared, run, version, "c", box)

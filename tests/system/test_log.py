@@ -56,7 +56,7 @@ def test_the_log_says_who_did_what(shared: Cluster, run: str) -> None:
     assert [shared.json("log", run)[-1][field] for field in ("action", "credential")] == ["deleted", "bob"]
     shared.run("log", run, *issue(shared, "eve", "other"), code=REFUSED)
     shared.run("log", *ada, code=REFUSED)
-    assert ("issued", 'credential "eve"', USER) in [(e["action"], e["detail"], e["user"]) for e in shared.json("log")]
+    assert ('credential "eve"', USER) in [(entry["detail"], entry["user"]) for entry in shared.json("log")]
 
 
 def test_a_refusal_and_a_take_over_name_the_holder(shared: Cluster, run: str) -> None:

@@ -117,6 +117,12 @@ def test_threads_read_a_written_file(shared: Cluster, run: str, top: Path, tmp_p
         assert mapped[:] == data
 
 
+def test_a_step_names_a_folder(shared: Cluster, run: str, top: Path) -> None:
+    shared.run("put", run, 1, block(shared, "data", b"state"), "--step", 500)
+    assert (top / run / "step:500/data").read_bytes() == (top / run / "1/data").read_bytes() == b"state"
+    assert not (top / run / "step:1").exists() and not (top / run / "step:x").exists()
+
+
 def test_every_key_and_run_has_a_safe_name(shared: Cluster, top: Path) -> None:
     long = "x" * 300
     keys = {"/etc/passwd": "%%/etc/passwd", "../up": "%%../up", "./here": "%%./here", "b//c": "b/%%/c",

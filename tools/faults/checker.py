@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from typing import NamedTuple
 
-from . import archive_rules, catalog_rules
+from . import archive_rules, catalog_rules, removals
 from .facts import SAVED, WRITES, Facts, Findings, described, infos, said_pruned, version_given
 from .history import Call, Txn
 
@@ -293,6 +293,7 @@ RULES: list[tuple[str, Callable[[Facts], Findings]]] = [
     ("Catalog", catalog_rules.one_bad_disk_needs_no_recovery),
     ("Pruning", archive_rules.prunes_take_what_they_should),
     ("Pruning", archive_rules.archive_holds_just_what_is_needed),
+    ("Pruning", removals.deleted_stays_deleted),
     ("Security", credentials_hold),
 ]
 
@@ -312,7 +313,7 @@ def tally(calls: list[Call]) -> dict[str, int]:
     return {"faults": done["fault"], "acknowledged": len(facts.acknowledged), "aborted": len(facts.aborted),
             "restarts": done["restart"], "reads": done["read"] + done["cell"], "newest": done["newest"],
             "evictions": done["evict"], "on_a_base": len(facts.bases.keys() & facts.acknowledged.keys()),
-            "pruned": len(facts.pruned), "opened_alone": done["archive_open"],
+            "pruned": len(facts.pruned), "opened_alone": done["archive_open"], "deleted": done["removal"],
             "folders": sum(txn.run.endswith("-folders") for txn in facts.acknowledged),
             "refusals": sum(call.op.startswith("forbidden_") and call.error == "refused" for call in calls),
             "intruders": sum(call.error == "refused" for call in facts.of("intrude")),

@@ -14,6 +14,7 @@ from .folders import Folders
 from .history import Recorder
 from .lineage import KEEP, Heirs, Unfit, tend
 from .readers import Look, Reader, read_versions, saved_versions
+from .removals import Removals
 from .spools import Spoolers
 from .tiers import browse
 from .writers import Reusers, Writers
@@ -31,9 +32,9 @@ def runs_of(names: list[str]) -> list[str]:
 
 
 class Load:
-    """Writes the runs NAME-0, NAME-1 and so on, and NAME-lineage, -unfit, -spool and -folders. All are new.
+    """Writes the runs NAME-0, NAME-1 and so on, and NAME-lineage, -unfit, -spool, -folders and -deleted.
 
-    `config` must be an administrator's. `archive` is a file with the cluster's [archive].
+    All are new. `config` must be an administrator's. `archive` is a file with the cluster's [archive].
     """
 
     def __init__(self, config: Path, archive: Path, recorder: Recorder, name: str, timeout_s: int):
@@ -76,6 +77,9 @@ class Load:
         folders = Folders(self.folders.run, issued.writer, self.recorder, self.timeout_s)
         yield partial(folders.keep_saving, f"{seed} {folders.run}", version_bytes)
         yield partial(folders.keep_restoring, f"{seed} {folders.run} 0", self.archive)
+        removals = Removals(f"{self.name}-deleted", issued.writer, self.archive, self.recorder,
+                            self.timeout_s)
+        yield partial(removals.work, f"{seed} {removals.run}")
         yield reader(browse, [self.runs[0], self.lineage, self.lineage], "archive", self.connect_to_archive)
         for config, trying in ((issued.reader, credentials.meddle), (issued.stranger, credentials.pry)):
             yield reader(trying, runs_of([self.name]), config.name, partial(self.connect, config))

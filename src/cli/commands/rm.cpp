@@ -48,7 +48,7 @@ void rm(const Arguments& arguments) {
 
 Command rm_command() {
   return {"rm",
-          "Delete a finished run, or one version, from both tiers",
+          "Delete a finished run, or one version",
           {run_parameter, {"[VERSION]", "An ID or step:N [the whole run]"}, {"--yes", "Do not ask first"}},
           {"cairn rm supernova step:500", "cairn rm supernova --yes"},
           rm};

@@ -115,7 +115,9 @@ _Static_assert(AT(struct_size, 0, 8) && AT(segments, 8, 8) && AT(bad_shards, 16,
                "");
 #undef T
 #define T cairn_retention
-_Static_assert(AT(struct_size, 0, 8) && AT(keep_last, 8, 8) && AT(keep_every, 16, 8), "");
+_Static_assert(AT(struct_size, 0, 8) && AT(keep_last, 8, 8) && AT(keep_every, 16, 8) &&
+                   AT(keep_within_ms, 24, 8),
+               "");
 #undef T
 #define T cairn_prune_report
 _Static_assert(AT(pruned_count, 0, 8) && AT(pruned, 8, 8) && AT(spared_count, 16, 8) && AT(spared, 24, 8) &&
@@ -252,6 +254,7 @@ cairn_code cairn_persist(const cairn_run*, uint64_t, int64_t, bool*);
 cairn_code cairn_evict(const cairn_run*, uint64_t);
 cairn_code cairn_stage(const cairn_run*, uint64_t);
 cairn_code cairn_verify(const cairn_run*, uint64_t, cairn_verify_report*);
+cairn_code cairn_at_step(const cairn_run*, int64_t, uint64_t*, bool*);
 cairn_code cairn_prune(const cairn_run*, const cairn_retention*, bool, const cairn_prune_report**);
 cairn_code cairn_set_retention(const cairn_run*, const cairn_retention*);
 cairn_code cairn_get_retention(const cairn_run*, cairn_retention*, bool*);

@@ -43,6 +43,11 @@ static void two_ranks(const cairn_run* run) {
   CHECK(*info->step == -7 && *info->time == 0.5 && !info->base && same(info->job, "job-1"));
   CHECK(info->attribute_count == 2 && same(info->attributes[1].name, "solver"));
   CHECK(same(info->attributes[1].value, "ppm"));
+  uint64_t stepped = 0;
+  bool has_step = true;
+  CHECK(cairn_at_step(run, -7, &stepped, NULL) == CAIRN_OK && stepped == 1);
+  CHECK(cairn_at_step(run, 7, &stepped, &has_step) == CAIRN_OK && !has_step);
+  FAILS(cairn_at_step(run, 7, &stepped, NULL), CAIRN_NOT_FOUND, "nearest step is -7");
   OK(cairn_get(version, "text", 0, text, sizeof text));
   CHECK(same(text, "before"));
   cairn_close_version(version);
@@ -152,9 +157,9 @@ static void pruning(const cairn_run* run) {
   FAILS(cairn_open_version(run, 2, &version), CAIRN_NOT_FOUND, "2");
   FAILS(cairn_prune(run, NULL, false, NULL), CAIRN_INVALID, "keep");
 
-  OK(cairn_set_retention(run, &(cairn_retention){sizeof rule, 5, 100}));
+  OK(cairn_set_retention(run, &(cairn_retention){sizeof rule, 5, 100, 9000}));
   OK(cairn_get_retention(run, &rule, NULL));
-  CHECK(rule.keep_last == 5 && rule.keep_every == 100);
+  CHECK(rule.keep_last == 5 && rule.keep_every == 100 && rule.keep_within_ms == 9000);
   OK(cairn_set_retention(run, NULL));
   FAILS(cairn_get_retention(run, &rule, NULL), CAIRN_NOT_FOUND, "no retention");
 

@@ -74,6 +74,10 @@ contains
     end associate
     call cairn_get(version, 'values', values)
     call check(all(values == [1, 2, 3]), 'the values at the time of the put')
+    call cairn_at_step(run, 7, id, found)
+    call check(.not. found, 'no such step')
+    call cairn_at_step(run, -7, id)
+    call check(id == 1, 'a step''s version')
   end subroutine
 
   subroutine errors()
@@ -169,7 +173,7 @@ contains
   subroutine pruning()
     type(cairn_prune_report) :: report
     type(cairn_advice) :: advice
-    integer(int64) :: last, every
+    integer(int64) :: last, every, within
 
     call cairn_begin(run, 3, tx, allow_empty=.true.)
     call cairn_commit(tx)
@@ -183,9 +187,9 @@ contains
     call cairn_open_version(run, 2, version, stat, message)
     call failed(cairn_not_found, '2')
 
-    call cairn_set_retention(run, keep_last=5, keep_every=100)
-    call cairn_get_retention(run, last, every)
-    call check(last == 5 .and. every == 100, 'a rule')
+    call cairn_set_retention(run, keep_last=5, keep_every=100, keep_within_ms=9000)
+    call cairn_get_retention(run, last, every, keep_within_ms=within)
+    call check(last == 5 .and. every == 100 .and. within == 9000, 'a rule')
     call cairn_set_retention(run)
     call cairn_get_retention(run, last, every)
     call check(last == 0 .and. every == 0, 'no rule')
