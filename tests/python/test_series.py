@@ -21,7 +21,8 @@ def test_cells_and_regions_have_histories(run: cairn.Run) -> None:
     cells = run.history_cells("u", np.array([[1, 2], [3, 0], [1, 2]]))
     assert [version.step for version in cells.versions] == [10, 20]
     assert cells.values.mask.tolist() == [[False] * 3, [True, False, True]]
-    assert np.array_equal(cells.values.data, [[105, 109, 105], [np.nan, 203, np.nan]], equal_nan=True)
+    expected = np.array([[105, 109, 105], [np.nan, 203, np.nan]])
+    assert np.array_equal(cells.values.data, expected, equal_nan=True)
     assert_same(run.history_region("u", Box([2, 1], [2, 2]), first=2).values.data, values[None, :2, 1:] + 200)
     assert run.history_region("u", Box([2, 1], [2, 2]), first=3).values.shape == (0, 2, 2)
     assert run.history_region("u", Box([2, 1], [0, 2])).values.shape == (2, 0, 2)

@@ -86,14 +86,24 @@ def test_cells_and_regions_have_a_history(shared: Cluster, run: str) -> None:
     write(shared, run, 1, "fortran", "-1:2,0:2")
     write(shared, run, 2, "c", "0:2,0:3")
     cells = [(-1, 1), (1, 0), (1, 1), (1, 2)]
-    rows = [[*(value(1, *cell) for cell in cells[:3]), None], [None, *(value(2, *cell) for cell in cells[1:])]]
+    rows = [[*(value(1, *cell) for cell in cells[:3]), None],
+            [None, *(value(2, *cell) for cell in cells[1:])]]
     assert [row["values"] for row in shared.json("history", run, "field", "-1,1", "1,:")] == rows
     lines = shared.run("history", run, "field", "-1,1", "1,:", "--first", 2).text.splitlines()
-    assert [line.split()[3:] for line in lines] == [["-1,1", "1,0", "1,1", "1,2"], ["-", *map(str, rows[1][1:])]]
+    assert [line.split()[3:] for line in lines] == [
+        ["-1,1", "1,0", "1,1", "1,2"], ["-", *map(str, rows[1][1:])]]
     for absent in ["field 7:9,0", "field 7,0 8,0", "other :,0"]:
         shared.run("history", run, *absent.split(), code=3)
     for bad in ["0,0 0", ":", "1:0,0", f"0:{2**61},0:{2**61}"]:
         shared.run("history", run, "field", *bad.split(), code=2)
+
+
+def test_a_thin_slice_is_read_without_the_nodes_that_would_cut_it(cluster: Cluster, run: str) -> None:
+    write(cluster, run, 1, "c", "0:256,0:32,0:32")
+    expected = struct.pack("<8192Q", *(value(1, x, y, 7) for x, y in product(range(256), range(32))))
+    assert cluster.run("read", run, 1, "field", ":,:,7", "--format", "raw").out == expected
+    cluster.kill(1)
+    assert cluster.run("read", run, 1, "field", ":,:,7", "--format", "raw").out == expected
 
 
 # Each of the two boxes has 32 frames, of two planes of 128 by 128 cells each.

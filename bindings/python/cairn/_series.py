@@ -12,7 +12,7 @@ from ._values import DTYPES, VersionInfo, version_info
 class Series:
     versions: list[VersionInfo]
     values: "np.ma.MaskedArray[Any, np.dtype[Any]]"
-    """Its first axis is the versions. A cell is masked where a version has no such array, or no box with it."""
+    """Its first axis is the versions. A cell is masked where no box of that version has it."""
 
 
 def series(native: tuple[list[Any], int, Any, Any], shape: tuple[int, ...]) -> Series:
