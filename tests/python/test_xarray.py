@@ -66,6 +66,18 @@ def test_it_follows_the_current_line(run: cairn.Run) -> None:
     assert ds.step.values.tolist() == [2, 3, 4] and ds.u.values.ravel().tolist() == [2, -3, -4]
 
 
+def test_a_long_series_stays_that_of_the_opened_line(run: cairn.Run) -> None:
+    ids = [put(run, step, (step % 2,), u=[step / 2, -step], n=[step]) for step in range(70)]
+    ds = xarray.open_dataset(run, cache=False, fill_values={"n": -1})
+    for _ in range(2):
+        np.testing.assert_equal(ds.u[:, 0].values, [np.nan if step % 2 else step / 2 for step in range(70)])
+        assert ds.n.values.tolist() == [[-1, step] if step % 2 else [step, -1] for step in range(70)]
+        run.open(ids[60]).array("u").read()
+        with run.begin_next(step=61, history="branch") as tx:
+            tx.put_box("u", (0,), [99.0])
+    assert run.open(ids[-1]).info.abandoned
+
+
 def test_integers_become_floats_only_for_gaps_and_are_never_rounded(run: cairn.Run) -> None:
     put(run, None, (0,), whole=[1, 2], flags=[True, False], ids=[1, 2 ** 53 + 1])
     put(run, None, (0,), whole=[3, 4])

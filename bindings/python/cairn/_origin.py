@@ -16,7 +16,7 @@ if TYPE_CHECKING:
     from ._values import VersionInfo
     from ._version import Version
 
-_KEPT_VERSIONS = 64
+KEPT_VERSIONS = 64
 
 
 @dataclass(frozen=True)
@@ -78,6 +78,6 @@ def _shared_store(origin: Origin, epoch: object) -> "Store":
     return origin.connect()
 
 
-@lru_cache(_KEPT_VERSIONS)
+@lru_cache(KEPT_VERSIONS)
 def _shared_version(origin: VersionOrigin, epoch: object) -> "Version":
     return origin.open()

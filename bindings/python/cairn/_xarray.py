@@ -16,7 +16,7 @@ from xarray.core import indexing
 
 from ._array import Array
 from ._errors import Invalid, NotFound
-from ._origin import VersionOrigin
+from ._origin import KEPT_VERSIONS, VersionOrigin
 from ._run import Run
 from ._slicing import SCRATCH_BYTES
 from ._store import connect, open_archive
@@ -25,6 +25,8 @@ from ._values import ArrayInfo, Box, Values, VersionInfo
 
 _VERSIONS_AT_ONCE = 8
 _CHUNK_BYTES = 128 << 20
+_SERIES_BYTES = 64 << 10
+"""To read less of a version takes less time than to open it."""
 _MOST_LABELS = 1 << 24
 """A coordinate takes memory for each cell, so a longer one is left out if it only counts from 0."""
 _SCHEME = "cairn://"
@@ -87,8 +89,31 @@ class _Steps(BackendArray):  # type: ignore[misc]
             else:
                 self._gather(version.array(self.name), axes, out[number])
 
-        _each(read_step, range(len(steps) if out.size else 0))
+        left = set(range(len(steps) if out.size else 0))
+        if (len(left) > KEPT_VERSIONS and out.nbytes <= _CHUNK_BYTES and out[0].nbytes <= _SERIES_BYTES
+                and all(len(axis) == 1 or axis == range(axis[0], axis[-1] + 1) for axis in (steps, *axes))):
+            left -= self._read_series(steps, Box((axis[0] for axis in axes), out.shape[1:]), out)
+        _each(read_step, sorted(left))
         return out.squeeze(tuple(axis for axis, part in enumerate(key) if isinstance(part, int)))
+
+    def _read_series(self, steps: Sequence[int], region: Box, out: Values) -> set[int]:
+        """Opens all versions in one call. Returns the places that it filled, as the run may have changed."""
+        places = {version: place for place, step in enumerate(steps) if (version := self.versions[step])}
+        if not places:
+            return set()
+        ids = [version.id for version in places]
+        one = next(iter(places))
+        try:
+            series = one.store.run(one.run).history_region(self.name, region, min(ids), max(ids))
+        except Invalid:  # The array has several types.
+            return set()
+        if series.values.dtype != self.dtype:
+            return set()
+        rows = {places[version]: row for row, info in enumerate(series.versions)
+                if (version := VersionOrigin.of(one.store, one.run, info)) in places}
+        values: Any = series.values
+        out[list(rows)] = values.filled(self.fill if values.mask.any() else 0)[list(rows.values())]
+        return set(rows)
 
     def _gather(self, array: Array, axes: Sequence[Sequence[int]], out: Values) -> None:
         """An axis has a range or a list of coordinates. Lists are picked from the ranges around them."""
