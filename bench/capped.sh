@@ -34,7 +34,7 @@ mount -t tmpfs none /run
 ip link set lo up
 ip link add hub up type bridge
 ip address add "$hub/24" dev hub
-"$site" archive "${options[@]}" --folder "$folder/archive" &>"$folder/archive.log" &
+"$site" archive 0 "${options[@]}" --folder "$folder/archive" &>"$folder/archive.log" &
 for i in "${!hosts[@]}"; do
   ip netns add "node$i"
   ip link add name "port$i" up master hub type veth peer name eth0 netns "node$i"
