@@ -156,9 +156,10 @@ void Job::begin(VersionId version, std::uint32_t number) {
 void Job::begin(Rank& rank, const commit::Report& report, Writer** slot) {
   Random& random = world_.random;
   const bool flawed = !script_.probe && random.percent(world_.plan.flaws);
-  const Writer::Script script{static_cast<std::uint32_t>(script_.probe ? 1 : random.one_of({0, 1, 1, 2, 4})),
-                              misbehaves() && random.percent(30), misbehaves(),
-                              flawed ? random.one_of({Flaw::repeated_key, Flaw::overlap}) : Flaw::none};
+  const Writer::Script script{
+      static_cast<std::uint32_t>(script_.probe ? script_.segments : random.one_of({0, 1, 1, 2, 4})),
+      misbehaves() && random.percent(30), misbehaves(),
+      flawed ? random.one_of({Flaw::repeated_key, Flaw::overlap}) : Flaw::none, script_.shrink};
   const Millis delay = random.between(0ms, slot == nullptr || misbehaves() ? 1500ms : 80ms);
   world_.schedule.after(rank.process, delay, [this, &rank, report, script, slot] {
     Writer& writer = writers_.emplace_back(world_, rank, report, script);

@@ -10,7 +10,9 @@ class Job {
   struct Script {
     std::uint32_t run = 0;
     bool take_over = false;
-    bool probe = false;  ///< Writes one small version, behaves well, and exits.
+    bool probe = false;          ///< Writes one small version, behaves well, and exits.
+    std::uint32_t segments = 1;  ///< Of each rank of a probe.
+    std::uint32_t shrink = 1;    ///< See Writer::Script.
   };
 
   /// Adds a job to the world, and starts it.

@@ -75,6 +75,11 @@ void Oracle::apply(Book& book, Incarnation incarnation, const catalog::Change& c
   // A founding that is already superseded halts in the write that clears its survivors.
   const bool founding = change.key.starts_with("survivors/") && !book.founded;
   demand(!book.halted || change.key == "cluster" || founding, "a halted catalog changes {}", change.key);
+  if (change.key.starts_with("quota/")) {
+    book.quotas[change.key.substr(6)] =
+        change.value ? decode_stored<commit::Quota>(*change.value) : commit::Quota{};
+    return;
+  }
   // Bundling changes no record. If it lost one, the answers of a later coordinator would show that.
   if (!change.value || change.key.starts_with("bundle/") || change.key.starts_with("rule/") ||
       change.key.starts_with("deed/") || change.key.starts_with("edition/") ||
@@ -176,6 +181,15 @@ void Oracle::take_record(Book& book, const Record& record) {
 
 void Oracle::take_commit(Book& book, const Record& record) {
   ++world_.counts["commits"];
+  if (const auto most = book.quotas[record.run].archive_bytes; most && book.founded) {
+    ++world_.counts["commits under a quota"];
+    std::uint64_t stored = record.totals.stored_bytes;
+    for (const auto& [txn, other] : book.records) {
+      if (other.run == record.run && other.readable() && txn != record.txn)
+        stored += other.totals.stored_bytes;
+    }
+    demand(stored <= *most, "{} commits past its quota", name_of(record));
+  }
   for (const auto& [txn, other] : book.records) {
     if (other.run != record.run || txn == record.txn) continue;
     demand(other.readable() ? other.version < record.version

@@ -76,6 +76,7 @@ class Oracle {
     bool halted = false;
     std::map<TxnId, commit::Record> records;
     std::map<std::string, std::string> owners;
+    std::map<std::string, commit::Quota> quotas;  ///< Each is for one run.
     std::set<std::pair<std::string, std::string>> fenced;
     std::vector<commit::Group> groups;
     Membership members;

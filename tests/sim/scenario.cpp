@@ -4,6 +4,7 @@
 #include "sim/faults.hpp"
 #include "sim/job.hpp"
 #include "sim/node.hpp"
+#include "sim/sharing.hpp"
 #include "sim/user.hpp"
 
 namespace cairn::sim {
@@ -41,10 +42,13 @@ class Scenario {
     write_again();
     await("draining again", [this] { return unsettled_versions(); });
     await("cleaning up", [this] { return leftovers(); });
+    await("sharing", [this] { return sharing_.serve_both_users(); });
+    await("draining the users' versions", [this] { return unsettled_versions(); });
     await("advising", [this] {
       seek_advice(world_, World::run_name(0), true, [this] { advised_ = true; });
       return advised_ ? "" : "there is no answer";
     });
+    await("counting", [this] { return sharing_.check_usage(); });
   }
 
  private:
@@ -100,6 +104,7 @@ class Scenario {
         if (std::ranges::none_of(world_.jobs, busy)) Job::launch(world_, {run});
       }
       if (random.percent(60)) browse(world_);
+      if (plan.mischief > 0 && random.percent(3)) sharing_.set_some_quota();
       // It must be refused, since the first job of each run lives.
       if (plan.single_failure && world_.oracle.newest(World::run_name(0)).version > 0 && random.percent(5))
         Job::launch(world_, {0});
@@ -129,6 +134,7 @@ class Scenario {
 
   // A cluster learns that its archive was taken only when it next publishes, and then needs a recovery.
   void write_again() {
+    await("lifting the quotas", [this] { return sharing_.lift_quotas(); });
     for (std::uint32_t run = 0; run < world_.plan.runs; ++run)
       Job::launch(world_, {.run = run, .probe = true});
     const std::size_t first = world_.jobs.size() - world_.plan.runs;
@@ -197,6 +203,7 @@ class Scenario {
   World& world_;
   Faults faults_;
   Admin admin_;
+  Sharing sharing_{world_};
   Millis operator_at_{0};
   Millis served_at_{0};
   int tries_ = 0;

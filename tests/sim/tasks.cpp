@@ -170,6 +170,10 @@ class Work : public std::enable_shared_from_this<Work> {
   }
 
   Step step(const commit::DrainTask& task) {
+    const auto& records = world_.oracle.records();
+    if (const auto own = records.find(task.portion.root.segment.id.pack.txn);
+        own != records.end() && own->second.run == world_.undrained_run)
+      return {};
     Tiers& tiers = world_.tiers;
     const Index& index = tiers.index(task.portion.root);
     if (const Errc code = read(index.segments.back()); code != Errc::ok) return failed(code, "no index");

@@ -23,8 +23,9 @@ struct World : Simulation {
   static std::string run_name(std::uint32_t run) { return std::string(1, static_cast<char>('a' + run)); }
 
   const Plan plan{random};
-  Process user;       ///< Readers and the operator.
-  bool calm = false;  ///< The faults are over, and jobs start nothing new.
+  Process user;               ///< Readers and the operator.
+  bool calm = false;          ///< The faults are over, and jobs start nothing new.
+  std::string undrained_run;  ///< Its drains go on without end.
 
   Membership file;  ///< The administrator's cluster.toml.
   Tiers tiers{*this};

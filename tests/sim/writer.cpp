@@ -73,7 +73,8 @@ void Writer::write() {
     return hand_in();
   }
   if (!sealed_) {
-    const auto length = world_.random.between(world_.plan.segment_bytes / 4, world_.plan.segment_bytes);
+    const auto length =
+        world_.random.between(world_.plan.segment_bytes / 4, world_.plan.segment_bytes) / script_.shrink;
     sealed_ = tiers.place(rank_.map(), writing().txn, length);
     ++writing().progress;
     party_->changed = true;
@@ -104,6 +105,7 @@ void Writer::report_receipt(Keys& keys, bool early) {
 
 bool Writer::await_room(std::uint64_t wanted) {
   const std::uint64_t allowed = party_->verdict->allowed;
+  writing().stored = receipt_.totals.stored_bytes;
   const bool granted = allowed >= wanted;
   if (std::exchange(writing().wanted, wanted) == wanted && !granted) return false;
   if (granted) writing().spent = wanted;

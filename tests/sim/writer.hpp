@@ -13,6 +13,7 @@ class Writer {
     bool stalls = false;
     bool aborts = false;  ///< At some moment, which may be after it has finished.
     Flaw flaw = Flaw::none;
+    std::uint32_t shrink = 1;  ///< Divides the lengths of its segments.
   };
 
   Writer(World& world, Rank& rank, commit::Report report, const Script& script);

@@ -154,6 +154,7 @@ void DrainPlan::drain_data(bool repairing) {
                           state_.roster.map().down_nodes().size() > 1;
   std::map<std::string_view, Lane> lanes;
   Lane small{most_small_draining};
+  std::set<std::string_view> small_runs;
   // The sizes of the versions that lead their lanes. One does not wait for those of over twice its own.
   std::vector<std::uint64_t> leading;
   const auto has_turn = [&](std::uint64_t bytes) {
@@ -168,9 +169,12 @@ void DrainPlan::drain_data(bool repairing) {
     const bool is_small = record.totals.stored_bytes <= small_drain_bytes;
     Lane& lane = is_small ? small : lanes.try_emplace(record.run, Lane{most_draining}).first->second;
     const bool leads = !is_small && lane.places == most_draining;
+    // One run with many small versions must not keep the others out of that lane.
+    const bool passes =
+        is_small && small_runs.size() < most_small_draining && small_runs.insert(record.run).second;
     if (!draining_.contains(txn)) {
       lane.open &= lane.places > 0 && (!leads || has_turn(record.totals.stored_bytes));
-      if (!lane.open) continue;
+      if (!lane.open && !passes) continue;
       start_draining(record, lane.holds);
     }
     Spread& spread = draining_.at(txn);

@@ -130,7 +130,7 @@ Advice advise(const CoordinatorState& state, const OpenVersions& versions, const
   const FairShares shares(state.ledger, versions, room, &run);
   const std::uint64_t for_others = room.wanted + (shares.large_ones_drain() ? shares.kept_from(run) : 0);
   const std::uint64_t ahead =
-      shares.large_ones_drain() ? shares.offer(run, free_with_overdraft(room, shares)) : 0;
+      shares.large_ones_drain() ? shares.offer(run, shares.free_with_overdraft(room)) : 0;
   const std::uint64_t unevicted = in_outage ? less(free_unevicted(state.roster), room.wanted) : UINT64_MAX;
   const std::uint64_t unlimited = std::min(unevicted, std::max(less(room.free(), for_others), ahead));
   const QuotaRoom quotas(state.ledger, versions);

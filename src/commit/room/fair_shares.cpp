@@ -59,8 +59,15 @@ FairShares::FairShares(const Ledger& ledger, const OpenVersions& versions, const
     const std::uint64_t allotted = std::clamp(2 * claim.expected, claim.need(), share);
     undivided -= allotted;
     kept_ += allotted - claim.held();
+    held_ += claim.held();
     modest_[claim.run] = {share - claim.held(), allotted - claim.held()};
   }
+}
+
+std::uint64_t FairShares::free_with_overdraft(const Room& room) const {
+  if (!large_ones_drain_) return room.free();
+  // The large ones may be over the limit too, if their last segments fell unevenly.
+  return std::max(less(room.limit + overdraft_, room.used()), less(overdraft_, held_));
 }
 
 std::uint64_t FairShares::kept_from(std::string_view run) const {

@@ -21,6 +21,7 @@ class FairShares {
   /// For a run's first version no room can have been kept, so modest runs may overdraw by this much together.
   /// It comes out of the part of the nodes' reserve that absorbs overshoots.
   std::uint64_t overdraft() const { return overdraft_; }
+  std::uint64_t free_with_overdraft(const Room& room) const;
   std::uint64_t kept_from(std::string_view run) const;
   /// What the run may take ahead of others, out of room that is `free`.
   std::uint64_t offer(std::string_view run, std::uint64_t free) const;
@@ -34,14 +35,9 @@ class FairShares {
 
   std::map<std::string_view, Share> modest_;
   std::uint64_t kept_ = 0;
+  std::uint64_t held_ = 0;  ///< By modest runs.
   std::uint64_t overdraft_;
   bool large_ones_drain_ = false;
 };
-
-/// What is free for modest runs.
-inline std::uint64_t free_with_overdraft(Room room, const FairShares& shares) {
-  if (shares.large_ones_drain()) room.limit += shares.overdraft();
-  return room.free();
-}
 
 }  // namespace cairn::commit

@@ -31,7 +31,7 @@ RoomAllocator::RoomAllocator(const CoordinatorState& state, OpenVersions& versio
       line_(line),
       shares_(state.ledger, versions, room),
       quotas_(state.ledger, versions),
-      modest_(free_with_overdraft(room, shares_)),
+      modest_(shares_.free_with_overdraft(room)),
       free_(room.free()),
       queue_(free_),
       others_(room.half()) {
