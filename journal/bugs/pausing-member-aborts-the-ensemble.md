@@ -7,5 +7,7 @@
 - **Test:** `AMemberThatPausesDoesNotEndTheRationsOfItsJob` in `tests/unit/commit/standstill_test.cpp`.
   `test_runs_of_one_job_all_save_in_turn_while_one_pauses` runs such an ensemble on a cluster, but passed before the fix too.
 - **Cost:** A program that writes runs in turn may wait 3 s again for a run that it begins later.
-- **Left:** It is still a guess. Several members that pause at once share the lead; a tester (a model) showed that three of 20 then cost another its version (`three-pausing-members-abort-another`, open).
+- **Later:** Several members that paused at once shared the lead, and so no longer counted towards the others' half; a tester (a model) showed that three of 20 then cost another its version.
+  They count now (`MembersThatPauseStillCountTowardsTheHalf`).
+- **Left:** It is still a guess, so members that pause with nearly all of the buffer between them can abort each other.
   A writer could name the thread that feeds it, so that only versions with a thread in common lead together. That was not built.

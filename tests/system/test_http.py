@@ -65,6 +65,7 @@ def test_prometheus_scrapes_with_the_example_configuration(
     cluster = start("--nodes", 4)
     for run in (HOSTILE, "line\nbreak", "not UTF-8 \udcff", "not UTF-8 \udcfe"):
         cluster.run("put", run, 7)
+        cluster.run("quota", run, "--archive", 10**6)
     folder = shutil.copytree(EXAMPLES, tmp_path / "prometheus")
     secret = issue(cluster, "prometheus", "--all-runs")
     (folder / "cairn.secret").write_text(secret)
@@ -92,4 +93,7 @@ def test_prometheus_scrapes_with_the_example_configuration(
 
     wait_for("every node", lambda: values("up") == [1] * 4)
     wait_for("each run once", lambda: values("cairn_run_newest_persisted_version") == [7] * 4)
+    assert values("cairn_prefix_archive_quota_bytes") == [10**6] * 4
+    total = cluster.json("du")["prefixes"][0]["archive_bytes"]
+    assert values("sum(cairn_run_archive_bytes)") == values("max(cairn_prefix_archive_bytes)") == [total]
     assert values("sum(cairn_stall_seconds_count)") == [4] and values("sum(cairn_coordinator)") == [1]

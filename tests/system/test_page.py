@@ -47,6 +47,7 @@ def count(browser: WebDriver, selector: str) -> object:
 def test_the_page_follows_versions_and_shows_users_text_as_text(cluster: Cluster, browser: WebDriver) -> None:
     put(cluster, HOSTILE, 1, KiB, "--attr", f"<b>note</b>={HOSTILE}", "--job", "<u>job</u>")
     cluster.run("persist", HOSTILE, 1)
+    cluster.run("quota", HOSTILE, "--archive", "3GiB")
     for rank in [start_put(cluster, "clash", 1, KiB, "--rank", rank, "--ranks", 2, "--job", "job",
                            key="<script>alert(1)</script>") for rank in (0, 1)]:
         rank.finish(ABORTED)
@@ -55,6 +56,8 @@ def test_the_page_follows_versions_and_shows_users_text_as_text(cluster: Cluster
     browser.get(pages(cluster)[host].replace("://", f"://me:{issue(cluster, 'viewer', '--all-runs')}@"))
     wait_text(browser, "#cards", "6 of 6 serving")
     wait_text(browser, "#runs", HOSTILE)
+    for text in HOSTILE, "KiB of 3 GiB":
+        wait_text(browser, "#prefixes", text)
     evaluate(browser, "document.querySelectorAll('summary').forEach((lane) => lane.click())")
     for text in (f"<b>note</b> = {HOSTILE}", "<u>job</u>", "<script>alert(1)</script>"):
         wait_text(browser, "#timeline", text)

@@ -18,7 +18,7 @@ from ._queue import GetQueue
 from ._run import Run
 from ._series import Series
 from ._status import (Activity, AwaitedRanks, ClusterStatus, DrainStatus, Exposure, NodeStatus, OpenStatus,
-                      RoomStatus, RunStatus)
+                      PrefixUsage, RoomStatus, RunStatus, Usage)
 from ._store import Store, connect, open_archive
 from ._transaction import Commit, Transaction
 from ._values import (Advice, ArrayInfo, Box, Participant, PruneReport, RecoverReport, Retention, Sample,
@@ -29,9 +29,9 @@ __all__ = [
     "Aborted", "Activity", "Advice", "Array", "ArrayInfo", "ArrayView", "AwaitedRanks", "Block", "Box",
     "BufferFull", "ClusterStatus", "Commit", "Corrupt", "DeviceArray", "DrainStatus", "Error", "Exposure",
     "GetQueue", "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OnDevice", "OpenStatus",
-    "OutcomeUnknown", "Participant", "PruneReport", "RecoverReport", "Refused", "Region", "Retention",
-    "RoomStatus", "Run", "RunStatus", "Sample", "Series", "Store", "Transaction", "Unavailable",
-    "VerifyReport", "Version", "VersionInfo", "VersionTimes", "WriteStats", "__version__", "connect",
+    "OutcomeUnknown", "Participant", "PrefixUsage", "PruneReport", "RecoverReport", "Refused", "Region",
+    "Retention", "RoomStatus", "Run", "RunStatus", "Sample", "Series", "Store", "Transaction", "Unavailable",
+    "Usage", "VerifyReport", "Version", "VersionInfo", "VersionTimes", "WriteStats", "__version__", "connect",
     "export", "mpi", "open_archive",
 ]
 

@@ -36,6 +36,28 @@ class OpenStatus:
 
 
 @dataclass(frozen=True, slots=True)
+class Usage:
+    """What runs take. Quotas go by the same figures."""
+
+    buffer_bytes: int
+    """The room of open and unpersisted versions, so with parity."""
+    archive_bytes: int
+    """What readable versions store, from their commits on."""
+    draining_bytes: int
+    """The part of that in versions that are not yet persisted."""
+
+
+@dataclass(frozen=True, slots=True)
+class PrefixUsage:
+    prefix: str
+    """Empty for all runs."""
+    runs: int
+    usage: Usage
+    buffer_quota: int | None
+    archive_quota: int | None
+
+
+@dataclass(frozen=True, slots=True)
 class RunStatus:
     run: str
     job: str
@@ -47,6 +69,7 @@ class RunStatus:
     """Of the newest committed version."""
     oldest_unpersisted: float
     """How long ago that one committed."""
+    usage: Usage
     committed_step: int | None
     """Of `newest_committed`."""
     persisted_step: int | None
@@ -94,6 +117,7 @@ class Activity:
     exposed: list[Exposure]
     timeline: list[tuple[str, VersionInfo]]
     """Recent attempts with their runs, in the order of opening."""
+    prefixes: list[PrefixUsage]
 
 
 @dataclass(frozen=True, slots=True)
@@ -145,7 +169,9 @@ def _activity(fields: dict[str, Any]) -> Activity:
     return Activity(
         room=RoomStatus(**fields.pop("room")),
         drain=DrainStatus(**fields.pop("drain")),
-        runs=[RunStatus(times=VersionTimes(**run.pop("times")), **run) for run in fields.pop("runs")],
+        runs=[RunStatus(times=VersionTimes(**run.pop("times")), usage=Usage(**run.pop("usage")), **run)
+              for run in fields.pop("runs")],
+        prefixes=[PrefixUsage(usage=Usage(**one.pop("usage")), **one) for one in fields.pop("prefixes")],
         open=[OpenStatus(awaited=[AwaitedRanks(**ranks) for ranks in one.pop("awaited")], **one)
               for one in fields.pop("open")],
         exposed=[Exposure(**one) for one in fields.pop("exposed")],

@@ -36,6 +36,8 @@ py::object to_python(Cause cause);
 py::object to_python(const TimelineEntry& entry);
 py::object to_python(const AwaitedRanks& ranks);
 py::object to_python(const OpenStatus& open);
+py::object to_python(const Usage& usage);
+py::object to_python(const PrefixUsage& sum);
 py::object to_python(const RunStatus& run);
 py::object to_python(const Exposure& exposure);
 py::object to_python(const RoomStatus& room);

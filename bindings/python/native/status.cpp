@@ -30,6 +30,20 @@ py::object to_python(const OpenStatus& open) {
                  {"awaited", open.awaited}});
 }
 
+py::object to_python(const Usage& usage) {
+  return record({{"buffer_bytes", usage.buffer_bytes},
+                 {"archive_bytes", usage.archive_bytes},
+                 {"draining_bytes", usage.draining_bytes}});
+}
+
+py::object to_python(const PrefixUsage& sum) {
+  return record({{"prefix", sum.prefix},
+                 {"runs", sum.runs},
+                 {"usage", sum.usage},
+                 {"buffer_quota", sum.buffer_quota},
+                 {"archive_quota", sum.archive_quota}});
+}
+
 py::object to_python(const RunStatus& run) {
   return record({{"run", run.run},
                  {"job", run.job},
@@ -40,6 +54,7 @@ py::object to_python(const RunStatus& run) {
                  {"committed_step", run.committed_step},
                  {"persisted_step", run.persisted_step},
                  {"times", run.times},
+                 {"usage", run.usage},
                  {"oldest_unpersisted", run.oldest_unpersisted}});
 }
 
@@ -70,6 +85,7 @@ py::object to_python(const Activity& activity) {
                  {"drain", activity.drain},
                  {"run_count", activity.run_count},
                  {"runs", activity.runs},
+                 {"prefixes", activity.prefixes},
                  {"open", activity.open},
                  {"exposed", activity.exposed},
                  {"timeline", activity.timeline}});

@@ -86,12 +86,22 @@ function drawTables(status) {
 
   const unlisted = status.run_count - status.runs.length;
   byId("runs").replaceChildren(table(
-    ["Run", "Versions", "Newest committed", "Newest persisted", "Last stall", "Of it, for room", "Job"],
+    ["Run", "Versions", "Newest committed", "Newest persisted", "Last stall", "Of it, for room", "Buffer", "Archive",
+      "Job"],
     status.runs.map((run) => [userText(run.run), String(run.versions),
       withStep(run.newest_committed, run.committed_step), withStep(run.newest_persisted, run.persisted_step),
       duration(run.times.stall_s),
-      duration(run.times.stall_s === null ? null : run.times.room_wait_s), userText(run.job)]),
+      duration(run.times.stall_s === null ? null : run.times.room_wait_s), size(run.usage.buffer_bytes),
+      size(run.usage.archive_bytes), userText(run.job)]),
     none("No run has been written.")), unlisted > 0 ? make("p.quiet", `and ${plural(unlisted, "older run")}`) : "");
+
+  const ofQuota = (bytes, quota) => (quota === null ? size(bytes)
+    : make(bytes < 0.9 * quota ? "span" : "span.warn", `${size(bytes)} of ${size(quota)}`));
+  byId("prefixes").replaceChildren(table(
+    ["Prefix", "Runs", "Buffer", "Archive", "Of it, to drain"],
+    status.prefixes.map((sum) => [sum.prefix ? userText(sum.prefix) : make("i", "All runs"), String(sum.runs),
+      ofQuota(sum.buffer_bytes, sum.buffer_quota_bytes), ofQuota(sum.archive_bytes, sum.archive_quota_bytes),
+      size(sum.draining_bytes)]), none("")));
 
   byId("exposed-section").hidden = status.reduced_protection.length === 0;
   byId("exposed").replaceChildren(table(
