@@ -27,7 +27,14 @@ Coordinator::Coordinator(const Settings& settings, Ledger ledger)
       drain_(state_),
       repair_(state_) {}
 
+void Coordinator::forget_told() {
+  if (!std::exchange(verdicts_left_, false)) return;
+  state_.parties.forget_told();
+  verdicts_flush_.reset();
+}
+
 void Coordinator::receive(Batch batch) {
+  forget_told();
   const Millis last_up = batch.node < state_.roster.size() ? state_.roster.last_up(batch.node) : 0ms;
   const NodeSessions::Arrival arrival = state_.roster.arrive(batch, state_.now);
   if (arrival == NodeSessions::Arrival::ignore) return;
@@ -145,6 +152,7 @@ void Coordinator::list_unpersisted() {
 }
 
 void Coordinator::step() {
+  forget_told();
   state_.roster.choose_nodes();
   state_.tasks.recall_from_slow_nodes();
   halting_.advance();
@@ -195,6 +203,8 @@ void Coordinator::step() {
   // A deposed coordinator would refuse by records that are out of date.
   if (state_.parties.take_refused()) outbox_.confirm_first();
   versions_.hold_until(outbox_.last_write());
+  if (state_.parties.any_told() && !verdicts_flush_) verdicts_flush_ = outbox_.last_write();
+  verdicts_left_ = verdicts_flush_ && *verdicts_flush_ <= outbox_.done();
   tell_events();
   state_.roster.send(outbox_, serving_, state_.ledger.cluster().halted, state_.uncompared, state_.now);
 }

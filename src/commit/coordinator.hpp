@@ -35,6 +35,8 @@ class Coordinator {
   std::size_t parties() const { return state_.parties.size(); }
 
  private:
+  /// Forgets the ranks of a large commit, once their verdicts have left.
+  void forget_told();
   void lose_touch(NodeId node);
   bool may_serve() const;
   bool deciding() const { return serving_ && !state_.halted(); }
@@ -63,6 +65,8 @@ class Coordinator {
   std::set<NodeId> behind_;      ///< Nodes whose last batch did not hold all that they have to say.
   std::map<NodeId, std::uint64_t> listed_up_to_;  ///< By order, for those that lack the rest.
   std::vector<std::pair<Ticket, Ask>> asked_;
+  std::optional<std::uint64_t> verdicts_flush_;  ///< The flush that those verdicts wait for.
+  bool verdicts_left_ = false;
   Millis confirmed_{0};
   std::uint64_t flushes_seen_ = 0;
   Millis flowed_{0};  ///< When a flush last ended, or no write was under way.

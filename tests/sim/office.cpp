@@ -97,10 +97,11 @@ void CoordinatorHost::serve(bool cold_start) {
   const Membership& members = held_->ledger->members();
   node_.book().learn(members, {term, 0});
   if (node_.id >= members.size() || members[node_.id].retired()) return resign("it is no member");
-  const commit::Settings settings{
+  commit::Settings settings{
       node_.id,           term,       held_->claim.incarnation, held_->claim.predecessor,
       cold_start,         plan.lease, plan.replace_after,       world_.random.next(),
       plan.bundle_records};
+  if (world_.random.percent(50)) settings.many_ranks = 1;
   world_.oracle.took_office(term, node_.id);
   held_->coordinator = std::make_unique<commit::Coordinator>(settings, std::move(*held_->ledger));
   for (const auto& node : world_.nodes) {

@@ -87,7 +87,8 @@ std::vector<const KeyList::Block*> KeyList::in_order(bool boxes) const {
   }
   const auto key = [this](const Block* block) { return key_of(*block); };
   // Keys often come in order but for the last few.
-  const auto unordered = std::ranges::is_sorted_until(blocks, {}, key);
+  auto unordered = std::ranges::is_sorted_until(blocks, {}, key);
+  if (unordered - blocks.begin() < blocks.end() - unordered) unordered = blocks.begin();
   sort_by_text(std::span(unordered, blocks.end()), key);
   std::ranges::inplace_merge(blocks, unordered, {}, key);
   return blocks;

@@ -97,9 +97,15 @@ Party* Parties::update(NodeId home, Report report, Millis now) {
   return &party;
 }
 
-Party* Parties::find(PartyId id) { return parties_.find(id); }
+Party* Parties::find(PartyId id) {
+  const auto& slot = parties_.slot_of(id);
+  if (!slot.value || !slot.ending) return slot.value.get();
+  forget(*slot.value);
+  return nullptr;
+}
 
 std::vector<PartyId> Parties::orphan_all_at(NodeId home, Millis now) {
+  forget_told();
   std::vector<PartyId> orphans;
   for (auto slot = parties_.slots().begin(); orphans.size() < at_home_.at(home); ++slot) {
     if (slot->value && slot->home == home) orphans.push_back(slot->id);
@@ -112,6 +118,7 @@ std::vector<PartyId> Parties::orphan_all_at(NodeId home, Millis now) {
 }
 
 std::vector<PartyId> Parties::take_lapsed(Millis now) {
+  if (!lapses_.empty()) forget_told();
   std::vector<PartyId> lapsed;
   for (const auto& [id, when] : lapses_) {
     if (when <= now) lapsed.push_back(id);
@@ -149,6 +156,22 @@ void Parties::tell(Party& party, const Verdict& verdict) {
   }
   refused_ |= verdict.refusal();
   if (verdict.final()) forget(party, verdict.refusal() ? std::optional(verdict.ending) : std::nullopt);
+}
+
+void Parties::tell_first(const std::vector<PartyId>& ids, const Verdict& verdict) {
+  constexpr std::size_t ahead = 16;
+  for (std::size_t i = 0; i < ids.size(); ++i) {
+    if (i + ahead < ids.size()) parties_.fetch_slot(ids[i + ahead]);
+    auto& slot = parties_.slot_of(ids[i]);
+    if (!slot.value || std::exchange(slot.ending, true)) continue;
+    append_verdict(roster_.ruling(slot.home).verdicts, slot.id, verdict);
+    ending_.push_back(slot.id);
+  }
+}
+
+void Parties::forget_told() {
+  const std::vector<PartyId> ids = std::exchange(ending_, {});
+  walk(ids, std::identity(), [this](PartyId id) { find(id); });
 }
 
 void Parties::dismiss(Party& party) {

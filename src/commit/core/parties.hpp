@@ -68,6 +68,11 @@ class Parties {
 
   /// Sends a verdict that is news. After a final one the party is forgotten.
   void tell(Party& party, const Verdict& verdict);
+  /// The same for a final verdict and very many parties, as forgetting them takes ten times as long as
+  /// telling them. They are no longer found, but are counted until `forget_told`.
+  void tell_first(const std::vector<PartyId>& ids, const Verdict& verdict);
+  bool any_told() const { return !ending_.empty(); }
+  void forget_told();
   /// Forgets it without a verdict.
   void dismiss(Party& party);
   /// Whether a party has been told of a refusal since the last call.
@@ -90,6 +95,7 @@ class Parties {
   std::vector<std::uint32_t> at_home_ =
       std::vector<std::uint32_t>(limits::nodes);  ///< How many each node has.
   std::map<PartyId, Millis> lapses_;
+  std::vector<PartyId> ending_;
   JobCounts jobs_;
   PartyTable<Ended> ended_;  ///< Since `ended_since_`.
   PartyTable<Ended> ended_before_;

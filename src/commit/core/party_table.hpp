@@ -24,11 +24,14 @@ class PartyTable {
     PartyId id = 0;
     std::unique_ptr<Value> value;  ///< Null if the slot is free.
     NodeId home = 0;
+    bool ending = false;  ///< See Parties::tell_first.
   };
 
   std::size_t size() const { return size_; }
   const std::vector<Slot>& slots() const { return slots_; }
   Value* find(PartyId id) { return slots_[place_of(id)].value.get(); }
+  /// Its value is null if the party is not there.
+  Slot& slot_of(PartyId id) { return slots_[place_of(id)]; }
   /// Hints for the processor's cache, to be given in this order and a while apart.
   void fetch_slot(PartyId id) const { __builtin_prefetch(&slots_[first_place(id)]); }
   void fetch_value(PartyId id) const { fetch_memory(slots_[place_of(id)].value.get()); }

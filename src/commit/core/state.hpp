@@ -22,6 +22,7 @@ struct Settings {
   std::uint64_t seed = 0;
   std::size_t bundle_records = 64;
   std::uint32_t versions_ahead = 1;  ///< See ClusterConfig.
+  std::uint32_t many_ranks = 1024;   ///< So many are forgotten only once they have been told of their commit.
 };
 
 struct CoordinatorState {

@@ -379,9 +379,12 @@ void OpenVersions::commit(TxnId txn) {
 
 void OpenVersions::close(TxnId txn) {
   const Verdict verdict = final_verdict(state_, state_.ledger.at(txn));
-  state_.parties.walk(versions_.at(txn).ranks.by_arrival(), party_of, [&](const RankSet::Numbered& rank) {
-    if (Party* party = state_.parties.find(party_of(rank))) state_.parties.tell(*party, verdict);
-  });
+  const auto& ranks = versions_.at(txn).ranks.by_arrival();
+  std::vector<PartyId> parties(ranks.size());
+  std::ranges::transform(ranks, parties.begin(), party_of);
+  state_.parties.tell_first(parties, verdict);
+  // Whoever aborts a version may go on to count its job's writers.
+  if (!verdict.ending.ok() || parties.size() < state_.settings.many_ranks) state_.parties.forget_told();
   versions_.erase(txn);
 }
 

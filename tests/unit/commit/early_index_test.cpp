@@ -142,7 +142,7 @@ TEST(ManyVerdicts, LeaveAHomeBeforeItsTasksStart) {
   rig.log_answers = true;
   rig.fail_over();
   rig.pass(1s);
-  constexpr std::uint32_t ranks = 200;
+  constexpr std::uint32_t ranks = 2000;
   for (std::uint32_t rank = 0; rank < ranks; ++rank)
     rig.report(rank % Rig::nodes, writer_of(1 + rank, 1, rank, ranks));
   rig.settle();
@@ -153,6 +153,7 @@ TEST(ManyVerdicts, LeaveAHomeBeforeItsTasksStart) {
   }
   rig.settle();
   EXPECT_EQ(rig.verdicts.at(ranks).state, State::committed);
+  EXPECT_EQ(rig.coordinator->parties(), 0);
   EXPECT_EQ(rig.drains, 0);
   rig.pass(100ms);
   EXPECT_GT(rig.drains, 0);
