@@ -158,7 +158,7 @@ void Node::settle(const commit::Fate& fate) {
   }
 }
 
-commit::NodeFacts Node::facts() const {
+commit::NodeFacts Node::facts() {
   const Disk& disk = world_.tiers.disks[id];
   commit::NodeFacts facts{world_.plan.node_bytes, world_.tiers.bytes(id, true), disk.damage, disk.failed};
   for (const auto& [txn, held] : disk.txns) {
@@ -170,6 +170,13 @@ commit::NodeFacts Node::facts() const {
   facts.sent_bytes = facts.archived_bytes = sent_bytes;
   facts.catalog_seats = catalog.status().seats;
   facts.slow = slow;
+  // As if writers never paused. A slow node's relief outlasts its verdict, so stripes come in all widths.
+  const std::uint64_t passed = world_.now().count() - intake.clock_ms;
+  intake.clock_ms += passed;
+  intake.shards += passed * (slow.link || slow.disk ? 1 : 4);
+  intake.bytes = intake.shards * KiB;
+  intake.byte_ms += passed * MiB;
+  facts.intake = intake;
   return facts;
 }
 

@@ -41,6 +41,7 @@ class Node {
   Membership config;             ///< Its copy of the file, which may be old.
   std::uint64_t sent_bytes = 0;  ///< To the archive.
   commit::SlowParts slow;
+  commit::Intake intake;
 
  private:
   struct Running {
@@ -61,7 +62,7 @@ class Node {
   void carry_out();
   void start(commit::TaskId task_id, commit::Task task);
   void settle(const commit::Fate& fate);
-  commit::NodeFacts facts() const;
+  commit::NodeFacts facts();
 
   World& world_;
   std::optional<Running> running_;

@@ -28,6 +28,7 @@ std::optional<SegmentNumber> Tiers::place(const commit::ClusterMap& map, TxnId t
   const std::uint32_t wanted =
       length < world_.plan.segment_bytes / 2 ? random.between(3U, 4U) : widest_stripe;
   const format::Placement placement{group, choice.draw(std::min(wanted, choice.width()), random.next())};
+  if (placement.shards() < std::min(wanted, choice.width())) ++world_.counts["stripes narrowed by reliefs"];
   const auto number = static_cast<SegmentNumber>(segments_.size());
   segments_.push_back({{{{.txn = txn, .number = number}}, length, placement}});
   for (const std::uint8_t slot : segments_.back().slots())

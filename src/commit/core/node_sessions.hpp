@@ -101,9 +101,8 @@ class NodeSessions {
   /// it.
   void choose_nodes();
   /// Call it before room is granted.
-  void weigh_slow_nodes(std::uint64_t demand, std::uint64_t limit) {
-    if (any_slow_ || !shares_.reliefs().empty())
-      weigh_pace_against_room(shares_.reliefs(), demand, limit, map_);
+  void weigh_slow_nodes(const Demand& demand) {
+    if (any_slow_ || !shares_.reliefs().empty()) weigh_pace_against_room(shares_.reliefs(), demand, map_);
   }
   /// Passes on every ruling that has news or answers a heartbeat.
   void send(ReplyGate& outbox, bool serving, const std::string& halted, bool uncompared, Millis now);

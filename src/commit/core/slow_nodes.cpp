@@ -7,7 +7,7 @@ namespace {
 
 // Going around slow nodes may waste one such part of the room.
 constexpr std::uint64_t parts_of_room = 16;
-// Reliefs may waste only what nodes take beyond their grants, so that they make none refuse a shard.
+// In open versions, reliefs may waste only what nodes take beyond their grants, so that each still fits.
 constexpr std::uint64_t parts_for_reliefs = 24;
 
 std::size_t count_live(const LiveFacts& nodes) { return nodes.size() - std::ranges::count(nodes, nullptr); }
@@ -43,8 +43,7 @@ void mark_slow_nodes(const LiveFacts& nodes, ClusterMap& map) {
   }
 }
 
-void weigh_pace_against_room(std::span<const std::uint8_t> reliefs, std::uint64_t demand, std::uint64_t limit,
-                             ClusterMap& map) {
+void weigh_pace_against_room(std::span<const std::uint8_t> reliefs, const Demand& demand, ClusterMap& map) {
   const auto relief_of = [&](NodeId id) -> std::uint8_t { return id < reliefs.size() ? reliefs[id] : 0; };
   std::uint64_t all = 0;
   std::uint64_t percent_out = 0;
@@ -55,8 +54,14 @@ void weigh_pace_against_room(std::span<const std::uint8_t> reliefs, std::uint64_
   }
   // Each node that is left out takes one data shard from the widest stripe.
   const std::uint64_t data_shards = all - std::min<std::uint64_t>(all, limits::parity_shards);
-  std::uint64_t to_spare = limit / parts_of_room * data_shards / std::max<std::uint64_t>(demand, 1);
-  const bool relieves = demand / 100 * percent_out <= limit / parts_for_reliefs * data_shards;
+  std::uint64_t to_spare =
+      demand.limit / parts_of_room * data_shards / std::max<std::uint64_t>(demand.all, 1);
+  const auto waste = [&](std::uint64_t bytes) {
+    return bytes / 100 * percent_out / std::max<std::uint64_t>(data_shards, 1);
+  };
+  const std::uint64_t reserve = demand.limit / parts_for_reliefs;
+  const bool relieves =
+      waste(demand.open) <= reserve && demand.all + 2 * waste(demand.all) + reserve <= demand.limit;
   for (NodeId id = 0; id < map.nodes.size(); ++id) {
     NodeView view = map.nodes[id];
     view.needed = map.slow(id) && to_spare == 0;

@@ -265,7 +265,7 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
   while (!versions.all().empty()) {
     Line line = form_line(state, versions);
     const Room room = survey_room(state, versions);
-    state.roster.weigh_slow_nodes(room.used() + room.wanted, room.limit);
+    state.roster.weigh_slow_nodes({room.used() + room.wanted, room.open + room.wanted, room.limit});
     RoomAllocator rations(state, versions, line, room);
     rations.serve_all();
     for (OpenVersion* version : line) set_slack(versions, *version, rations.spare(*version) / line.size());

@@ -136,9 +136,12 @@ TEST(Shares, ANodeThatRestartsAsFastAsTheOthersGetsItsShareBack) {
 TEST(Shares, ReliefsEndBeforeTheyWouldFillTheOtherNodes) {
   ClusterMap map = map_of_racks(12, 1);
   const std::vector<std::uint8_t> reliefs{50, 0, 50};
-  for (const auto& [demand, relief] : {std::pair(400 * MiB, 50), {450 * MiB, 0}, {0, 50}}) {
+  for (const auto& [demand, relief] : {std::pair(Demand{400 * MiB, 400 * MiB, GiB}, 50),
+                                       {{450 * MiB, 450 * MiB, GiB}, 0},
+                                       {{800 * MiB, 400 * MiB, GiB}, 50},
+                                       {{850 * MiB, MiB, GiB}, 0}}) {
     const MapStamp before = map.stamp;
-    weigh_pace_against_room(reliefs, demand, GiB, map);
+    weigh_pace_against_room(reliefs, demand, map);
     EXPECT_EQ(map.nodes[2].relief, relief);
     EXPECT_GT(map.stamp, before);
   }

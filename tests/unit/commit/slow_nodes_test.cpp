@@ -55,7 +55,7 @@ TEST(SlowNodes, TheirRoomIsNeededOneAtATime) {
   ClusterMap map{.nodes = std::vector<NodeView>(12, {.up = true})};
   map.nodes[3].slow.link = map.nodes[7].slow.disk = true;
   for (const auto& [demand, spared] : {std::pair(300 * MiB, 2), {600 * MiB, 1}, {700 * MiB, 0}}) {
-    weigh_pace_against_room({}, demand, GiB, map);
+    weigh_pace_against_room({}, {demand, demand, GiB}, map);
     EXPECT_EQ(map.spared(3) + map.spared(7), spared);
   }
 }
