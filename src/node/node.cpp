@@ -33,7 +33,6 @@ using namespace protocol;
 class Node {
  public:
   Node(const ClusterConfig& config, NodeId self, OwnDisks& disks) : node_(config, self), disks_(disks) {
-    serve_now<GetBoot>(router_, [this](GetBoot) { return node_.boot; });
     serve_shard_checks(node_, checks_, router_);
     serve_on<Evict>(orders_, router_, [this](const Evict& request) { return evict(request.txn); });
     serve_now<GetMap>(router_, [this](const GetMap& request) {

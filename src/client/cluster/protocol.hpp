@@ -23,6 +23,7 @@ struct PutShard {
   /// It repairs an open version or a second slot, and is refused unless all that the node owes to committed
   /// versions fits beside it and the reserve.
   bool yields = false;
+  bool repairs = false;
 };
 
 /// With `may_redirect`, a node that many ask for the same bytes replies with none: use ReadShared then.
@@ -197,6 +198,7 @@ struct FindShards {
     std::vector<std::uint32_t> held;
     std::vector<std::uint32_t>
         doubtful;  ///< It may have them, but their disk has failed or cannot read them.
+    BootId boot = 0;
   };
   std::vector<format::ShardId> shards;
 };

@@ -56,7 +56,9 @@ void Survey::settle() {
         finding.copy = true;
       } else {
         finding.held |= 1U << id.number();
-        if (subject.in_place) finding.in_place |= 1U << id.number();
+        if (!subject.in_place) continue;
+        finding.in_place |= 1U << id.number();
+        finding.boots.at(id.number()) = found.value().boot;
       }
     }
   }

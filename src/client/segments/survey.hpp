@@ -2,6 +2,7 @@
 // no message grows with what a node holds.
 #pragma once
 
+#include <array>
 #include <set>
 
 #include "client/cluster/links.hpp"
@@ -20,6 +21,7 @@ class Survey {
     std::set<NodeId> doubting;            ///< The nodes of those disks.
     bool copy = false;                    ///< A node that was asked for a staged copy has one.
     std::map<NodeId, Status> unanswered;  ///< The nodes that were asked in vain. They may hold more.
+    std::array<BootId, format::most_shards> boots{};  ///< Of the nodes that have those in place.
 
     bool readable() const {
       return copy || std::cmp_greater_equal(std::popcount(held), segment.placement.data_shards());

@@ -216,6 +216,7 @@ struct RepairTask {
   bool evictable = false;    ///< The version has been persisted, so what the buffer cannot give is left out.
   std::set<TxnId> lenders;   ///< Lost versions. The segments that it borrows from them are repaired too.
   TxnId open = TxnId::none;  ///< In place of a portion: this node's part of a version that has no index.
+  bool awaited = false;      ///< The version's commit waits for it.
 };
 
 /// A version or a portion up to this size drains beside the large ones, not behind them.

@@ -10,25 +10,29 @@ namespace cairn::commit {
 
 class SegmentShare {
  public:
-  explicit SegmentShare(const Portion& portion) : part_(portion.part) {
+  explicit SegmentShare(const Portion& portion) : part_(portion.part), parts_(portion.parts) {
     if (portion.part >= portion.parts)
       fail(Errc::invalid, "a repair has no part {} of {}", part_, portion.parts);
-    for (std::uint32_t part = 0; part < portion.parts; ++part) loads_.emplace(0, part);
   }
 
   /// Is asked about every segment of the portion's stretch, in order. Each goes to the lightest part.
+  /// Each width is dealt by itself, since the stripes from after a failure are narrower and lack nothing.
   bool takes(const format::SegmentRef& segment) {
-    const auto [bytes, part] = loads_.top();
-    loads_.pop();
-    loads_.emplace(bytes + segment.length, part);
-    return part == part_;
+    const std::uint32_t width = segment.placement.shards();
+    auto& loads = loads_[width];
+    while (loads.size() < parts_) loads.emplace(0, loads.size());
+    const auto [bytes, turn] = loads.top();
+    loads.pop();
+    loads.emplace(bytes + segment.length, turn);
+    return (turn + std::uint64_t{width} * parts_ / format::most_shards) % parts_ == part_;
   }
 
  private:
   using Load = std::pair<std::uint64_t, std::uint32_t>;
 
   std::uint32_t part_;
-  std::priority_queue<Load, std::vector<Load>, std::greater<>> loads_;
+  std::uint32_t parts_;
+  std::map<std::uint32_t, std::priority_queue<Load, std::vector<Load>, std::greater<>>> loads_;
 };
 
 }  // namespace cairn::commit

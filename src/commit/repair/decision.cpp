@@ -179,16 +179,16 @@ Status check_data(const Ledger& ledger, const OpenVersion& version) {
 
 // A repair also confirms what restarted nodes still hold, so its holdings replace the receipts'. It takes in
 // what the version borrows from packs that the archive may lack.
-Status repair_first(CoordinatorState& state, const RepairPlan& repair, OpenVersion& version) {
+Status repair_first(CoordinatorState& state, OpenVersion& version) {
   version.trouble = {Errc::unavailable,
                      "too few of the nodes that took its shards are up for it to survive a failure"};
   const std::set<TxnId> lenders = lacking_lenders(state.ledger, version.record);
   if (!lenders.empty()) version.trouble.message += ", or it inherits data that the archive has lost";
-  // Two repairs at once would rebuild the same shards.
-  if (!version.repair && state.now >= version.repair_at && !repair.open().under_way(version.record.txn)) {
+  if (!version.repair && state.now >= version.repair_at) {
     version.damages = state.roster.damages();
-    version.repair.emplace(version.record, state.roster.up_nodes().size(),
-                           [lenders](const Portion& portion) { return RepairTask{portion, false, lenders}; });
+    version.repair.emplace(version.record, gatherers(state.roster), [lenders](const Portion& portion) {
+      return RepairTask{.portion = portion, .lenders = lenders, .awaited = true};
+    });
   }
   if (!version.repair) return {};
   if (version.repair->advance(state.tasks, state.now)) {
@@ -256,7 +256,7 @@ std::vector<TxnId> decide(CoordinatorState& state, OpenVersions& versions, const
       fatal = check_archive_quotas(state.ledger, version.record.run, version.record.totals.stored_bytes);
     if (next && fatal.ok() && version.judged)
       fatal = check_history_again(state.ledger, version.record, *version.judged);
-    if (next && fatal.ok() && !safe_to_commit(state, version)) fatal = repair_first(state, repair, version);
+    if (next && fatal.ok() && !safe_to_commit(state, version)) fatal = repair_first(state, version);
     // Waiting for a lower version is no trouble of its own.
     if (version.indexed() && !next) version.trouble = {};
 

@@ -26,7 +26,8 @@ void OpenRepair::advance(OpenVersions& versions) {
         outdated || watch.groups != roster.map().stamp.groups || !name_open_loss(state_, version).empty();
     const bool commits_next =
         version.finished() && state_.ledger.run(version.record.run).open.begin()->second == txn;
-    if (outdated) watch.round.clear();
+    // The commit's own repair takes over, as it goes first on the links and deals the work evenly.
+    if (outdated || version.repair) watch.round.clear();
     if (!watch.round.empty()) {
       collect(version, watch);
     } else if (watch.due && !commits_next && (outdated || state_.now >= watch.retry_at)) {
@@ -89,13 +90,6 @@ bool OpenRepair::in_place(TxnId txn) const {
   const auto watch = watches_.find(txn);
   return watch != watches_.end() && !watch->second.due &&
          watch->second.upheavals == state_.roster.upheavals();
-}
-
-bool OpenRepair::under_way(TxnId txn) const {
-  const auto watch = watches_.find(txn);
-  return watch != watches_.end() && std::ranges::any_of(watch->second.round, [this](const auto& task) {
-           return !task->result() && !state_.roster.map().slow(task->node());
-         });
 }
 
 void OpenRepair::describe(const OpenVersions& versions, Health& health) const {

@@ -14,8 +14,6 @@ class OpenRepair {
   /// Whether a repair has left all its shards with the holders of their slots, and nothing has happened
   /// since.
   bool in_place(TxnId txn) const;
-  /// Whether nodes are at work on it, slow ones apart.
-  bool under_way(TxnId txn) const;
   /// Adds them to those that await repair.
   void describe(const OpenVersions& versions, Health& health) const;
 

@@ -4,6 +4,7 @@
 #include <ranges>
 
 #include "base/units.hpp"
+#include "commit/protocol/stripes.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/repair/decision.hpp"
 #include "commit/versions/loss.hpp"
@@ -15,17 +16,6 @@ constexpr std::size_t most_running = 4;
 constexpr std::size_t most_with_bases = 16;
 // Any change of the nodes ends this rest.
 constexpr Millis rest_while_nodes_are_down = 60s;
-
-// An empty node's link is needed for its own shards. Gathering a portion too would double what it receives.
-std::vector<NodeId> gatherers(const NodeSessions& roster) {
-  std::vector<NodeId> nodes = roster.up_nodes();
-  if (nodes.empty()) return nodes;
-  const auto held = [&](NodeId node) { return roster.facts(node).pinned_bytes; };
-  std::ranges::sort(nodes, {}, [&](NodeId node) { return std::pair(held(node), node); });
-  const std::uint64_t median = held(nodes[nodes.size() / 2]);
-  std::erase_if(nodes, [&](NodeId node) { return held(node) < median / 2; });
-  return nodes;
-}
 
 bool lacks_only_dead_nodes(const NodeSessions& roster, const Holding& holding) {
   const ClusterMap& map = roster.map();
@@ -39,6 +29,22 @@ bool lacks_only_dead_nodes(const NodeSessions& roster, const Holding& holding) {
 }
 
 }  // namespace
+
+std::vector<NodeId> gatherers(const NodeSessions& roster) {
+  std::vector<NodeId> nodes = roster.up_nodes();
+  if (nodes.empty()) return nodes;
+  const auto held = [&](NodeId node) { return roster.facts(node).pinned_bytes; };
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return std::pair(held(node), node); });
+  const std::uint64_t median = held(nodes[nodes.size() / 2]);
+  std::erase_if(nodes, [&](NodeId node) { return held(node) < median / 2; });
+  for (const Group& group : roster.map().groups) {
+    for (const Slot& slot : group) {
+      if (slot.size() > 1 && nodes.size() > 1 && is_second_slot(roster.map(), group, slot))
+        std::erase(nodes, slot.front());
+    }
+  }
+  return nodes;
+}
 
 void RepairPlan::observe() {
   if (std::exchange(upheavals_, state_.roster.upheavals()) == state_.roster.upheavals()) return;

@@ -6,6 +6,9 @@
 
 namespace cairn::commit {
 
+/// The nodes that rebuild shards. One that is empty or stands in for another needs its link to take them.
+std::vector<NodeId> gatherers(const NodeSessions& roster);
+
 class RepairPlan {
  public:
   explicit RepairPlan(CoordinatorState& state) : state_(state), open_(state) {}

@@ -86,11 +86,6 @@ struct CheckBoxes {
   std::vector<format::Suspects> suspects;
 };
 
-struct GetBoot {
-  static constexpr std::uint16_t type = 103;
-  using Reply = BootId;
-};
-
 /// The body is a shard's header and bytes, which take the place of those that the node holds.
 struct ReplaceShard {
   static constexpr std::uint16_t type = 131;

@@ -26,7 +26,7 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
     : node_(node), housekeeper_(housekeeper) {
   router.on_call<PutShard>([this](const PutShard& request, net::Call<PutShard> call) {
     const Priority priority = std::clamp(request.priority, Priority::checkpoint, Priority::background);
-    const bool from_rank = priority == Priority::checkpoint &&
+    const bool from_rank = priority == Priority::checkpoint && !request.repairs &&
                            format::read_shard_header(call.body).id.segment.pack.rank != format::index_rank;
     const auto must_wait = [this, from_rank, bytes = call.body.size()] {
       return from_rank && full_until_drained(bytes + housekeeper_.arrears().owed());
@@ -77,12 +77,12 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
   serve_now<FindShards>(router, [this](const FindShards& request) {
     std::vector<std::uint32_t> held = node_.store.find(request.shards);
     if (!node_.misses_disk)
-      return FindShards::Reply{std::move(held), node_.store.find_doubtful(request.shards)};
+      return FindShards::Reply{std::move(held), node_.store.find_doubtful(request.shards), node_.boot};
     std::vector<std::uint32_t> rest;
     for (std::uint32_t place = 0; place < request.shards.size(); ++place) {
       if (!std::ranges::binary_search(held, place)) rest.push_back(place);
     }
-    return FindShards::Reply{std::move(held), std::move(rest)};
+    return FindShards::Reply{std::move(held), std::move(rest), node_.boot};
   });
 }
 

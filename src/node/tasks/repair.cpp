@@ -30,19 +30,6 @@ constexpr client::Wait read_wait{.timeout = 5s, .silence = wait.silence};
 // Of these, two may be lost, and two be on the nodes that are owed those. The rest spread the work.
 constexpr std::uint32_t leading_shards = 8;
 
-using Boots = std::map<NodeId, BootId>;
-
-// They are asked before any shard is, so a node that restarts meanwhile is credited with nothing.
-Boots boots_of(client::Links& links, const commit::ClusterMap& map) {
-  std::map<NodeId, std::future<Result<BootId>>> replies;
-  for (NodeId node = 0; node < links.size(); ++node) {
-    if (map.up(node)) replies[node] = links.start(node, Lane::small, GetBoot{}, wait);
-  }
-  Boots boots;
-  for (auto& [node, reply] : replies) boots[node] = reply.get().value();
-  return boots;
-}
-
 struct Gap {
   std::uint8_t index;
   NodeId node;
@@ -54,6 +41,7 @@ struct Mending {
   format::SegmentRef segment;
   std::uint32_t in_place = 0;
   commit::Holding holding;
+  Priority priority = Priority::background;
   std::vector<Gap> gaps;
   std::vector<std::future<Result<Stored>>> replies;  ///< One for each gap, once its shard is on its way.
 };
@@ -75,7 +63,7 @@ bool data_passes(const format::SegmentRef& segment, const std::vector<Buffer>& s
 /// Reads k of the shards that the survey has found in their places, this node's own first, and holds nothing
 /// besides. Returns the shards for the gaps, or none if that does not work at once.
 std::vector<Buffer> rebuild_from_shards(Resources& node, const commit::ClusterMap& map,
-                                        const Mending& mending) {
+                                        const Mending& mending, const std::stop_token& stop) {
   const format::SegmentRef& segment = mending.segment;
   const std::uint32_t needed = segment.placement.data_shards();
   std::vector<std::uint8_t> sources;
@@ -88,12 +76,13 @@ std::vector<Buffer> rebuild_from_shards(Resources& node, const commit::ClusterMa
   sources.resize(needed);
   std::map<std::uint8_t, std::future<Result<Buffer>>> replies;
   for (const std::uint8_t index : sources) {
-    const ReadShard request{segment.shard(index), 0, segment.shard_bytes(), Priority::background};
+    const ReadShard request{segment.shard(index), 0, segment.shard_bytes(), mending.priority};
     replies[index] =
         node.links().pull(map.holders(segment, index).front(), request, request.length, read_wait);
   }
   std::vector<Buffer> shards(segment.placement.shards());
   for (auto& [index, reply] : replies) {
+    while (!ready_within(reply, 50ms)) check_stop(stop);
     Result<Buffer> shard = reply.get();
     if (!shard.ok() || shard.value().size() != segment.shard_bytes()) return {};
     shards[index] = std::move(shard.value());
@@ -136,7 +125,8 @@ void send(client::Links& links, Budget& sending, Mending& mending, const std::ve
   const Budget::Share share = coming.get();
   for (auto shard = shards.begin(); const Gap& gap : mending.gaps) {
     mending.replies.push_back(
-        links.start(gap.node, Lane::bulk_write, PutShard{Priority::background, gap.yields}, wait,
+        links.start(gap.node, Lane::bulk_write,
+                    PutShard{.priority = mending.priority, .yields = gap.yields, .repairs = true}, wait,
                     client::shard_record(mending.segment, gap.index, (shard++)->holding(share))));
   }
 }
@@ -150,7 +140,7 @@ void mend(Resources& node, Repairs& repairs, client::SegmentReader& reader, cons
       const format::SegmentRef& segment = mending.segment;
       jobs.push_back({format::footprint_of(segment) + (from_shards ? 0 : segment.length), [&, from_shards] {
                         send(node.links(), repairs.sending, mending,
-                             from_shards ? rebuild_from_shards(node, map, mending)
+                             from_shards ? rebuild_from_shards(node, map, mending, stop)
                                          : rebuild_from_segment(reader, mending));
                       }});
     }
@@ -205,10 +195,9 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
   const commit::Portion& portion = task.portion;
   client::SegmentReader reader(node.session, {background_patience, stop});
   const auto map = node.links().map();
-  const Boots boots = boots_of(node.links(), *map);
 
   commit::HoldingSet holdings;
-  const auto up = [&](NodeId other) { return boots.contains(other); };
+  const auto up = [&](NodeId other) { return map->up(other); };
   // A staged copy has no parity, so a segment that has nothing else is reported with no holders. One is
   // enough.
   bool only_staged = false;
@@ -218,8 +207,8 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
       if (finding.copy && !std::exchange(only_staged, true)) holdings.add({finding.segment.placement});
     }
   });
-  const auto booted = boots | std::views::keys;
-  const std::vector<NodeId> up_nodes(booted.begin(), booted.end());
+  std::vector<NodeId> up_nodes = present_nodes(map->members);
+  std::erase_if(up_nodes, std::not_fn(up));
   const bool open = task.open != TxnId::none;
   const auto firsts =
       open ? first_shards(node, task.open, stop) : std::map<format::SegmentRef, std::uint32_t>();
@@ -237,12 +226,14 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
         continue;
       }
       Mending& mending = all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement});
+      // Ranks wait for this as they do for their own shards.
+      if (task.awaited) mending.priority = Priority::checkpoint;
       for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
         const auto slot = map->holders(segment, index);
-        if (slot.empty() || !boots.contains(slot.front())) continue;
+        if (slot.empty() || !up(slot.front())) continue;
         if ((finding.in_place >> index & 1) != 0) {
           mending.holding.holders.push_back(
-              {static_cast<std::uint8_t>(segment.slot_of(index)), slot.front(), boots.at(slot.front())});
+              {static_cast<std::uint8_t>(segment.slot_of(index)), slot.front(), finding.boots.at(index)});
         } else {
           const commit::Group& group = map->groups[segment.placement.group_number()];
           // Once the missed node is up again, nothing tells which of a node's two slots is its own.
