@@ -6,7 +6,6 @@
 
 import hashlib
 from collections.abc import Callable, Iterable, Iterator
-from operator import getitem
 from typing import Any, TypeVar
 
 import numpy as np
@@ -130,7 +129,7 @@ class _Reader(BaseIOHandler):  # type: ignore[misc]
             for picks in _batches(self._picks(chunks, saved), lambda pick: saved.counts[pick[0]]):
                 def column(name: str) -> Values:
                     pieces, chosen = zip(*picks)
-                    return np.concatenate(list(map(getitem, saved.read(pieces, name), chosen)))
+                    return np.concatenate([row[own] for row, own in zip(saved.read(pieces, name), chosen)])
 
                 mask = slice(None)
                 if not getattr(selector, "is_all_data", False):
