@@ -86,6 +86,18 @@ static void blocks(void) {
   ok(cairn_get_many_as(version, CAIRN_F64, requests, small_blocks));
   finish("small_read_many");
   check(0, small_blocks * small_values);
+
+  cairn_queue* queue = NULL;
+  start_reading(3);
+  ok(cairn_open_queue(version, &queue));
+  for (size_t n = 0; n < small_blocks; ++n) {
+    const size_t i = n * 7919 % small_blocks;
+    ok(cairn_queue_get(queue, keys[i], 0, &back[i * small_values], small_values * 8));
+  }
+  ok(cairn_queue_wait(queue));
+  cairn_close_queue(queue);
+  finish("small_read_queued");
+  check(0, small_blocks * small_values);
   get_each("small_read_each", 3, small_blocks, small_values);
 }
 

@@ -81,6 +81,15 @@ struct Cases {
       run.open(3).get_many(requests);
     });
     check(0, small_blocks * small_values);
+    timed("small_read_queued", [&] {
+      auto queue = run.open(3).queue();
+      for (std::size_t n = 0; n < small_blocks; ++n) {
+        const std::size_t i = n * 7919 % small_blocks;
+        queue.get(keys[i], 0, &back[i * small_values], small_values * 8);
+      }
+      queue.wait();
+    });
+    check(0, small_blocks * small_values);
     get_each("small_read_each", 3, small_blocks, small_values);
   }
 

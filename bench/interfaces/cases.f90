@@ -98,6 +98,15 @@ contains
     call check(ours, theirs)
     call start_reading(3)
     do i = 1, small_blocks
+      associate (j => 1 + mod(i * 7919, small_blocks))
+        call cairn_add(reads, keys(j), theirs(:, j))
+      end associate
+    end do
+    call cairn_get_many(version, reads)
+    call finish('small_read_queued')
+    call check(ours, theirs)
+    call start_reading(3)
+    do i = 1, small_blocks
       call cairn_get(version, keys(i), theirs(:, i))
     end do
     call finish('small_read_each')

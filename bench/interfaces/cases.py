@@ -50,6 +50,13 @@ def put_many(name: str, run: cairn.Run, version: int, data: Values) -> None:
         tx.put_many(blocks)
 
 
+def get_queued(name: str, run: cairn.Run, data: Values, back: Values) -> None:
+    gets = [(KEYS[i], back[i]) for i in np.arange(len(back)) * 7919 % len(back)]
+    with timed_read(name, data, back), run.open().queue() as queue:
+        for key, out in gets:
+            queue.get(key, out)
+
+
 def get_each(name: str, run: cairn.Run, data: Values, back: Values) -> None:
     outs = list(back)
     with timed_read(name, data, back):
@@ -87,6 +94,7 @@ def main() -> None:
     data, back = (values.reshape(-1, 32)[:SMALL_BLOCKS] for values in both)
     write("small_write", run, 3, data)
     get_many("small_read_many", run, data, back)
+    get_queued("small_read_queued", run, data, back)
     get_each("small_read_each", run, data, back)
 
     held = SIDE + 2

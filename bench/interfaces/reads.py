@@ -20,6 +20,7 @@ class Bench:
     def __init__(self, programs: Path, cluster: Path) -> None:
         self.programs = programs
         self.environment = os.environ | {"CAIRN_CONFIG": str(cluster / "client.toml")}
+        self.archive = cluster / "cluster.toml"
         self.written: set[Blocks] = set()
 
     def run(self, program: str, *words: object) -> str:
@@ -38,20 +39,23 @@ class Bench:
         nodes = json.loads(self.run("cairn", "status", "--json"))["nodes"]
         return sum(node["archive_bytes_read"] for node in nodes)
 
-    def read(self, blocks: Blocks, order: str, way: str, *, evicted_by: str = "", most: int = 1 << 30) -> None:
+    def read(self, blocks: Blocks, order: str, way: str, *, evicted_by: str = "",
+             alone: bool = False, most: int = 1 << 30) -> None:
         run, _, size, layout = blocks
         if evicted_by:
             self.run("cairn", "evict", run, 1)
             before = self.archive_bytes()
-        printed = self.run("read_loops", *blocks, evicted_by or "open", order, way, most)
-        count, seconds, cpu, received, *calls = map(float, printed.split())
-        line = (f"{size:8} B {layout:8} {order:10} {way:7} {seconds:6.3f} s, a block {1e6 * seconds / count:7.1f}"
-                f" us, CPU {1e6 * cpu / count:7.1f}, bytes for one {received / count / size:6.2f}")
+        source = self.archive if alone else evicted_by or "open"
+        printed = self.run("read_loops", *blocks, source, order, way, most)
+        count, seconds, cpu, received, sent, *calls = map(float, printed.split())
+        line = (f"{size:7} B {layout:8} {order:10} {way:7} {seconds:6.3f} s; "
+                f"a block: {1e6 * seconds / count:7.1f} us, CPU {1e6 * cpu / count:7.1f}, "
+                f"{sent / count:5.2f} sends; {received / count / size:6.2f} bytes for one")
         if calls[-1] > 0:
             line += ", p50/p99/worst " + "/".join(f"{1e6 * call:.0f}" for call in calls)
         if evicted_by:
             line += f", {(self.archive_bytes() - before) / 1e6:.2f} MB evicted, after {evicted_by}"
-        print(line, flush=True)
+        print(line + ", from the archive alone" * alone, flush=True)
 
 
 def in_order(bench: Bench) -> None:
@@ -82,18 +86,27 @@ def listing(bench: Bench) -> None:
 
 
 def other_orders(bench: Bench) -> None:
+    cases = [("sorted", "reverse", "many loop threads"), ("sorted", "stride6", "many loop"),
+             ("dealt", "keys", "loop"), ("shuffled", "keys", "many loop"), ("shuffled", "written", "loop")]
     for size in 1000, 12_000, 200_000:
-        for layout, order, ways in [("sorted", "reverse", "many loop threads"), ("sorted", "stride6", "many loop"),
-                                    ("dealt", "keys", "loop"), ("shuffled", "keys", "many loop"),
-                                    ("shuffled", "written", "loop")]:
+        for layout, order, ways in cases:
             for way in ways.split():
                 bench.read(bench.blocks(80_000_000 // size, size, layout), order, way, most=20_000)
         for order in "random", "skewed":
             bench.read(bench.blocks(80_000_000 // size, size, "sorted"), order, "loop", most=2000)
 
 
+def distant(bench: Bench) -> None:
+    for size in 1000, 200_000:
+        for layout, order in ("sorted", "reverse"), ("sorted", "stride6"), ("shuffled", "keys"):
+            for way in "many", "loop":
+                bench.read(bench.blocks(80_000_000 // size, size, layout), order, way, evicted_by="open")
+        for way in "many", "loop":
+            bench.read(bench.blocks(80_000_000 // size, size, "sorted"), "written", way, alone=True)
+
+
 PARTS: dict[str, Callable[[Bench], None]] = {
-    part.__name__: part for part in (in_order, evicted, scattered, listing, other_orders)}
+    part.__name__: part for part in (in_order, evicted, scattered, listing, other_orders, distant)}
 
 
 def main() -> None:

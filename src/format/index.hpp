@@ -69,10 +69,16 @@ class IndexReader {
   IndexReader(FrameRef root, PageSource source, PageHint hint = {})
       : root_(root), source_(std::move(source)), hint_(std::move(hint)) {}
 
+  /// How one reader's lookups have moved.
+  struct Walk {
+    std::size_t leaves = 0;    ///< To a neighbour, in a row.
+    std::int64_t entries = 0;  ///< Within a leaf, in a row: upwards, or below 0 downwards.
+    std::uintptr_t last = 0;   ///< Where the last value was.
+  };
   struct Finger {
     std::shared_ptr<const Page> leaf;  ///< Of one reader's last lookup.
-    std::size_t walked = 0;            ///< How often in a row it has moved to a neighbour.
-    bool guesses = true;               ///< Whether such a move hints at further leaves.
+    Walk walk;
+    bool guesses = true;  ///< Whether a walk hints at further leaves.
   };
   using KeyAt = std::function<std::string(std::size_t)>;
 

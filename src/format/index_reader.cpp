@@ -40,6 +40,7 @@ constexpr std::size_t few_pages_ahead = 8;
 constexpr std::size_t many_pages_ahead = 512;
 /// A walk is taken to be a long one after so many pages. It then renews its hints once in as many.
 constexpr std::size_t long_walk_pages = 4;
+constexpr std::int64_t long_walk_entries = 64;
 
 /// How many pages to hint at now, after `walked` of them.
 std::size_t pages_ahead(std::size_t walked) {
@@ -195,21 +196,32 @@ std::optional<std::string> IndexReader::find(std::string_view key) const {
 
 std::optional<std::string_view> IndexReader::find(std::string_view key, Finger& finger) const {
   const auto& leaf = finger.leaf;
+  Walk& walk = finger.walk;
   const bool near = leaf && leaf->first_key() <= key && key <= leaf->last_key();
-  Visit visit = near ? Visit{leaf, {}, leaf->floor(key)} : open_root(source_, root_, key);
-  const std::size_t walked = near ? 0 : std::exchange(finger.walked, 0);
+  const bool guesses = leaf && finger.guesses;
+  const bool sets_out =
+      near && guesses && std::abs(walk.entries) >= long_walk_entries && walk.leaves < long_walk_pages;
+  Visit visit = near && !sets_out ? Visit{leaf, {}, leaf->floor(key)} : open_root(source_, root_, key);
+  const std::size_t walked = sets_out ? long_walk_pages : walk.leaves + 1;
+  if (!near || sets_out) walk.leaves = sets_out ? walked : 0;
   while (visit.page->height() > 0) {
     if (key < visit.at.key()) return std::nullopt;
     // Lookups that step from one leaf to the next are probably walking through many.
-    const bool guesses = leaf && finger.guesses;
-    if (guesses && are_neighbours(*visit.page, leaf->first_key(), visit.at.key())) {
-      look_ahead(hint_, visit, {}, pages_ahead(finger.walked = walked + 1));
+    if (sets_out && decode_child(visit.at.value()).height == 0) {
+      walk.entries > 0 ? look_ahead(hint_, visit, {}, pages_ahead(walked))
+                       : look_behind(hint_, visit, pages_ahead(walked));
+    } else if (guesses && are_neighbours(*visit.page, leaf->first_key(), visit.at.key())) {
+      look_ahead(hint_, visit, {}, pages_ahead(walk.leaves = walked));
     } else if (guesses && are_neighbours(*visit.page, visit.at.key(), leaf->first_key())) {
-      look_behind(hint_, visit, pages_ahead(finger.walked = walked + 1));
+      look_behind(hint_, visit, pages_ahead(walk.leaves = walked));
     }
     visit = open_child(source_, visit, key);
   }
   finger.leaf = std::move(visit.page);
+  const auto place = reinterpret_cast<std::uintptr_t>(visit.at.value().data());
+  if (place > walk.last) walk.entries = near && walk.entries > 0 ? walk.entries + 1 : 1;
+  if (place < walk.last) walk.entries = near && walk.entries < 0 ? walk.entries - 1 : -1;
+  walk.last = place;
   if (visit.at.key() != key) return std::nullopt;
   return visit.at.value();
 }

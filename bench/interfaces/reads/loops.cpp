@@ -1,9 +1,10 @@
 // Writes small blocks, or reads them back in one order and one way. bench/interfaces/reads.py runs it.
 //
 //   read_loops RUN BLOCKS BYTES LAYOUT write
-//   read_loops RUN BLOCKS BYTES LAYOUT open|restart ORDER loop|threads|queue|many|list [MOST]
+//   read_loops RUN BLOCKS BYTES LAYOUT open|restart|ARCHIVE ORDER loop|threads|queue|many|list [MOST]
 //
-// A read prints its blocks, seconds, CPU seconds, bytes received, and a call's p50, p99 and worst.
+// A read prints its blocks, seconds, CPU seconds, bytes received, packets sent, and a call's p50, p99 and
+// worst.
 #include <linux/tcp.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
@@ -26,14 +27,18 @@ double now() {
   return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
 }
 
-std::uint64_t received_bytes() {
+/// The bytes received and the packets of data sent.
+std::pair<std::uint64_t, std::uint64_t> traffic() {
   std::uint64_t bytes = 0;
+  std::uint64_t packets = 0;
   for (int socket = 0; socket < 1024; ++socket) {
     tcp_info info{};
     socklen_t size = sizeof info;
-    if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) == 0) bytes += info.tcpi_bytes_received;
+    if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) != 0) continue;
+    bytes += info.tcpi_bytes_received;
+    packets += info.tcpi_data_segs_out;
   }
-  return bytes;
+  return {bytes, packets};
 }
 
 template <class Work>
@@ -94,13 +99,15 @@ struct Blocks {
     });
   }
 
-  void read(bool restart, const Numbers& order, const std::string& way) const {
+  void read(const std::string& source, const Numbers& order, const std::string& way) const {
     std::vector<double> back(order.size() * values);
     std::vector<cairn::ReadRequest> requests(order.size());
     for (std::size_t i = 0; i < order.size(); ++i)
       requests[i] = {key(order[i]), 0, &back[i * values], values * 8};
     std::vector<double> calls(order.size());
-    const cairn::Run opened = cairn::Store::connect().run(run);
+    const bool restart = source == "restart";
+    const cairn::Run opened =
+        cairn::Store::connect({.archive = restart || source == "open" ? "" : source}).run(run);
     const cairn::Version version = restart ? opened.restart({0, 1, "", 0, true}).value() : opened.open(1);
 
     const double began = now();
@@ -131,7 +138,8 @@ struct Blocks {
         throw std::runtime_error("a read was wrong");
     }
     std::ranges::sort(calls);
-    std::printf("%zu %g %g %lu %g %g %g\n", order.size(), took, worked, received_bytes(),
+    const auto [bytes, packets] = traffic();
+    std::printf("%zu %g %g %lu %lu %g %g %g\n", order.size(), took, worked, bytes, packets,
                 calls[calls.size() / 2], calls[calls.size() * 99 / 100], calls.back());
   }
 };
@@ -144,5 +152,5 @@ int main(int argc, char** argv) {
   if (words.at(4) == "write") return blocks.write(), 0;
   Numbers order = blocks.in_order(words.at(5));
   if (words.size() > 7) order.resize(std::min(order.size(), std::stoul(words[7])));
-  blocks.read(words[4] == "restart", order, words.at(6));
+  blocks.read(words[4], order, words.at(6));
 }

@@ -1,6 +1,5 @@
-#include <numeric>
-
 #include "client/cells/device_reads.hpp"
+#include "client/read/key_order.hpp"
 #include "client/read/version_reader.hpp"
 #include "client/tree/named_files.hpp"
 #include "client/tree/saved_tree.hpp"
@@ -81,15 +80,10 @@ std::optional<BlockInfo> Version::stat(std::string_view key) const {
 }
 
 std::vector<std::optional<BlockInfo>> Version::stat_many(const std::vector<std::string>& keys) const {
-  std::vector<std::size_t> sorted(keys.size());
-  std::iota(sorted.begin(), sorted.end(), 0);
-  std::ranges::sort(sorted, {}, [&](std::size_t i) -> const std::string& { return keys[i]; });
-  const auto key_at = [&](std::size_t i) { return format::block_key(keys[sorted[i]]); };
   std::vector<std::optional<BlockInfo>> blocks(keys.size());
-  for (std::size_t i = 0, hinted = 0; i < keys.size(); ++i) {
-    if (i == hinted && keys.size() > 1) hinted = reader_->index().expect_keys(key_at, i, keys.size());
-    blocks[sorted[i]] = stat(keys[sorted[i]]);
-  }
+  const auto key_of = [&](std::size_t i) { return std::string_view(keys[i]); };
+  client::visit_in_key_order(reader_->index(), keys.size(), key_of,
+                             [&](std::size_t i) { blocks[i] = stat(keys[i]); });
   return blocks;
 }
 

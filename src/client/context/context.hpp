@@ -12,6 +12,7 @@
 #include "client/context/touches.hpp"
 #include "client/segments/early_bytes.hpp"
 #include "client/segments/effort_budget.hpp"
+#include "client/segments/guessed_blocks.hpp"
 #include "client/segments/memory_pool.hpp"
 #include "client/segments/page_cache.hpp"
 #include "client/tree/chunk_cache.hpp"
@@ -65,6 +66,7 @@ class Context : public std::enable_shared_from_this<Context> {
   FrameCache frames{related_bytes + related_bytes / 16};
   PlaceCache<Touches> cut_frames{related_bytes};
   EarlyBytes early{session, options.memory_bytes / 4};
+  GuessCache guessed{options.memory_bytes / 8};
   /// A row of a written file may lie in as many frames as there were ranks.
   const std::shared_ptr<files::ChunkCache> chunks =
       std::make_shared<files::ChunkCache>(options.memory_bytes / 2);

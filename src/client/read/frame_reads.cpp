@@ -33,11 +33,13 @@ constexpr std::size_t widest_cut_gap_bytes = 128 * KiB;
 
 void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
                      std::byte* into) {
+  if (!supplied_.empty()) return void(std::copy_n(&supplied_[offset], size, into));
   add_wants(extent, offset, size, into, 0);
 }
 
 void FrameReads::add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size,
                      const CellMap& cells, std::uint64_t box_offset) {
+  if (!supplied_.empty()) return cells.scatter(box_offset, supplied_.subspan(offset, size));
   scatters_.push_back({&cells, box_offset});
   add_wants(extent, offset, size, nullptr, scatters_.size());
 }
@@ -81,7 +83,7 @@ void FrameReads::visit_rows(const Want& want, const Visit& visit) const {
   });
 }
 
-void FrameReads::fill() {
+bool FrameReads::fill() {
   std::erase_if(wants_, [this, few = is_small() || wants_.size() <= few_wants](const Want& want) {
     const auto raw = few ? setup_.recent.find(frame_of(want)) : nullptr;
     if (raw) hand_over(want, *raw);
@@ -89,6 +91,7 @@ void FrameReads::fill() {
   });
   if (!std::ranges::is_sorted(wants_, {}, &Want::place)) std::ranges::sort(wants_, {}, &Want::place);
   run();
+  return asked_;
 }
 
 void FrameReads::pour(const Sink& sink) {
@@ -185,10 +188,10 @@ std::optional<FrameReads::Range> FrameReads::worth_cutting(std::span<const Want>
     last = &want;
   }
   if (last == nullptr) return std::nullopt;
-  const Range range{{segments_[first.segment].ref, first.offset, last->offset + last->length - first.offset},
-                    {&first, last + 1},
-                    {},
-                    true};
+  Range range{{segments_[first.segment].ref, first.offset, last->offset + last->length - first.offset},
+              {&first, last + 1},
+              {},
+              true};
   if (least_cut_gain * wanted > plain_cost || wanted > range.frames.length || parts > ReadParts::most_parts)
     return std::nullopt;
   if (wants_.size() <= few_wants && setup_.wanted_again(range.frames, first.of_small_block))
@@ -263,7 +266,6 @@ void FrameReads::run() {
   if (wants_.empty()) return;
   const bool small = is_small();
   std::optional<Trails::Read> unnoted = survey();
-  bool all_early = true;
   std::optional<HostTurn> turn;
   if (!small && sink_ == nullptr && setup_.take_turn) turn = setup_.take_turn();
   std::span<const Want> rest = wants_;
@@ -328,7 +330,7 @@ void FrameReads::run() {
       } else if (next.early.empty()) {
         fetch.plain.emplace(setup_.reader.start(next.frames, mode));
       }
-      all_early &= !next.early.empty();
+      asked_ |= next.early.empty();
       outstanding += next.frames.length;
       if (ahead.empty() || ahead.front().frames.segment != next.frames.segment) {
         ahead_bytes -= next.frames.segment.length;
@@ -357,7 +359,7 @@ void FrameReads::run() {
     if (!rest.empty()) consumed.add(range.frames.length, Clock::now());
     pending.pop_front();
   }
-  if (small && !all_early && setup_.after_small) setup_.after_small();
+  if (small && asked_ && setup_.after_small) setup_.after_small();
   // The next rank then gets pages that the host has in use, which cost far less in a virtual machine.
   if (turn && turn->had_to_wait()) Buffer::release_spare_memory();
 }

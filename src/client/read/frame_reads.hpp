@@ -43,9 +43,11 @@ class FrameReads {
   /// them are wanted. The map is one that keep returned.
   void add(const format::Extent& extent, std::uint32_t offset, std::uint32_t size, const CellMap& cells,
            std::uint64_t box_offset);
+  /// Gives the bytes of the one extent that is to be added, so nothing need be fetched.
+  void supply(ByteView bytes) { supplied_ = bytes; }
   const CellMap& keep(CellMap cells) { return maps_.emplace_back(std::move(cells)); }
-  /// Puts all bytes in their places, fetching each frame once.
-  void fill();
+  /// Puts all bytes in their places, fetching each frame once. Returns whether it had to ask for any.
+  bool fill();
   /// Passes the bytes on in the order added, while later ones are being fetched.
   void pour(const Sink& sink);
 
@@ -117,6 +119,8 @@ class FrameReads {
 
   const Setup setup_;
   const Sink* sink_ = nullptr;
+  ByteView supplied_;
+  bool asked_ = false;
   std::map<format::SegmentRef, std::uint32_t> numbers_;
   std::vector<Segment> segments_;
   std::vector<Want> wants_;

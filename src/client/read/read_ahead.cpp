@@ -18,9 +18,10 @@ void ReadAhead::note(const Trails::Read& read) {
   std::unique_lock lock(mutex_);
   const auto due = trails_.note(read);
   lock.unlock();
-  if (!due) return;
-  Trails::Lead lead = *due;
-  const format::FrameRef& edge = lead.backwards ? read.first : read.last;
+  if (due) follow(due->backwards ? read.first : read.last, *due);
+}
+
+void ReadAhead::follow(const format::FrameRef& edge, Trails::Lead lead) {
   const EarlyBytes::Source source{this, setup_.reader.evicted(edge.segment.id.pack.txn), setup_.patience};
   if (!source.evicted) {
     lead.staged = 0;
@@ -40,7 +41,8 @@ void ReadAhead::note(const Trails::Read& read) {
     done += rest;
   };
   ask_for(edge.segment, lead.backwards ? edge.offset : edge.segment.length - edge.offset - edge.length);
-  const std::uint64_t wanted = std::max(lead.fetched, lead.staged);
+  // A distant archive sends the table's page together with this segment, and not after it.
+  const std::uint64_t wanted = std::max({lead.fetched, lead.staged, source.evicted ? done + 1 : 0});
   if (done >= wanted || table_failed_) return;
   auto segments = attempt([&] { return beyond(edge.segment.id, lead, wanted - done); });
   if (!segments.ok()) {
@@ -49,6 +51,24 @@ void ReadAhead::note(const Trails::Read& read) {
     return;
   }
   for (const format::SegmentRef& segment : segments.value()) ask_for(segment, segment.length);
+}
+
+void ReadAhead::note_guessed(std::span<const format::FrameRef> blocks) {
+  constexpr std::uint64_t least_blocks = 4;
+  constexpr std::uint64_t widest_spacing_bytes = 1 * MiB;
+  constexpr std::uint64_t guesses_ahead = 16;
+  constexpr std::uint64_t most_bytes = 128 * MiB;
+  std::map<format::PackId, std::vector<format::FrameRef>> by_pack;
+  for (const format::FrameRef& block : blocks) {
+    if (setup_.reader.evicted(block.segment.id.pack.txn)) by_pack[block.segment.id.pack].push_back(block);
+  }
+  for (const auto& [pack, own] : by_pack) {
+    const std::int64_t moved = start_in_pack(own.back()) - start_in_pack(own.front());
+    const std::uint64_t passed = std::abs(moved);
+    if (own.size() < least_blocks || passed > own.size() * widest_spacing_bytes) continue;
+    follow(own.back(),
+           {.backwards = moved < 0, .staged = std::min(guesses_ahead * passed, most_bytes / by_pack.size())});
+  }
 }
 
 std::vector<format::SegmentRef> ReadAhead::beyond(const format::SegmentId& from, const Trails::Lead& lead,

@@ -27,8 +27,11 @@ class ReadAhead {
 
   /// It may wait for a page of the segment table, but not for data.
   void note(const Trails::Read& read);
+  /// The same for the blocks of a guess, in their order. It stages ahead of those that lie close together.
+  void note_guessed(std::span<const format::FrameRef> blocks);
 
  private:
+  void follow(const format::FrameRef& edge, Trails::Lead lead);
   /// The segments beyond `from`, nearest first, that hold the next `bytes`, as far as they are known.
   std::vector<format::SegmentRef> beyond(const format::SegmentId& from, const Trails::Lead& lead,
                                          std::uint64_t bytes) const;

@@ -12,6 +12,8 @@ constexpr std::size_t trails_per_writer = 32;
 constexpr std::size_t most_trailed_writers = 1024;
 // After so many steps, a trail survives uneven gaps.
 constexpr std::uint64_t sure_steps = 4;
+// Among less orderly reads, a trail may be chance.
+constexpr double least_order = 0.75;
 // A trail uses at least one byte in so many.
 constexpr std::uint64_t widest_stride = 16;
 // A frame of small blocks may lie between two larger ones.
@@ -23,8 +25,8 @@ constexpr std::uint64_t least_fetched_bytes = 32 * KiB;
 constexpr std::uint64_t ample_fetched_bytes = 4 * MiB;
 constexpr std::uint64_t ample_staged_bytes = 64 * MiB;
 
-std::int64_t start_in_pack(const format::FrameRef& frame) {
-  return std::int64_t{frame.segment.id.offset} + frame.offset;
+bool about_equal(std::uint64_t one, std::uint64_t other) {
+  return 4 * one >= 3 * other && 3 * one <= 4 * other;
 }
 
 /// From the end of one read to the start of another, if that is known.
@@ -51,9 +53,7 @@ Trails::Step Trails::nearest(const Read& read) {
     if (!gap) return;
     const std::uint64_t distance = std::abs(*gap);
     const std::uint64_t stride = (widest_stride - 1) * read.bytes;
-    const bool even = trail.steps == 0
-                          ? distance <= stride
-                          : 4 * distance >= 3 * trail.last_gap && 3 * distance <= 4 * trail.last_gap;
+    const bool even = trail.steps == 0 ? distance <= stride : about_equal(distance, trail.last_gap);
     const bool fits = trail.steps >= sure_steps
                           ? distance <= std::max(stride, *gap > 0 ? chance_gap_bytes : 0)
                       : *gap < 0 ? read.first == trail.last.first
@@ -73,16 +73,15 @@ Trails::Step Trails::nearest(const Read& read) {
   return best;
 }
 
-void Trails::begin(const Read& read) {
+Trails::Trail& Trails::begin(const Read& read) {
   const format::PackId& pack = read.first.segment.id.pack;
   if (by_writer_.contains({pack.txn, pack.rank})) judge(false);
-  file({.last = read,
-        .from_start = format::ordinal_of(pack) == 0 && start_in_pack(read.first) == 0,
-        .used = read.bytes,
-        .passed = read.bytes,
-        .touched = total_,
-        .used_at_lead = read.bytes,
-        .total_at_lead = total_});
+  return file({.last = read,
+               .from_start = format::ordinal_of(pack) == 0 && start_in_pack(read.first) == 0,
+               .used = read.bytes,
+               .passed = read.bytes,
+               .touched = total_,
+               .total_at_lead = total_ - read.bytes});
 }
 
 Trails::Trail& Trails::file(const Trail& trail) {
@@ -97,14 +96,16 @@ std::optional<Trails::Lead> Trails::note(const Read& read) {
   total_ += read.bytes;
   auto [trail, backwards, gap] = nearest(read);
   if (trail == nullptr) {
-    begin(read);
-    return std::nullopt;
+    const bool starts_restart = begin(read).from_start && shape_.restart && total_ == read.bytes;
+    return starts_restart ? std::optional(Lead{.staged = ample_staged_bytes}) : std::nullopt;
   }
   if (gap < 0) {
     trail->used = std::min(trail->passed, trail->used + read.bytes);
     return std::nullopt;
   }
-  judge(gap == 0 || trail->steps > 0);
+  const bool even = gap == 0 || about_equal(gap, trail->last_gap);
+  judge(even);
+  trail->even_steps = even ? trail->even_steps + 1 : 0;
   const format::PackId left = std::exchange(trail->last, read).last.segment.id.pack;
   if (left.rank != read.last.segment.id.pack.rank) {
     const Trail moved = *trail;
@@ -112,6 +113,7 @@ std::optional<Trails::Lead> Trails::note(const Read& read) {
     trails.erase(trails.begin() + (trail - trails.data()));
     trail = &file(moved);
     trail->crossed = true;
+    trail->due = 0;
   }
   trail->backwards = backwards;
   trail->last_gap = gap;
@@ -119,10 +121,8 @@ std::optional<Trails::Lead> Trails::note(const Read& read) {
   trail->passed += gap + read.bytes;
   trail->touched = total_;
   const std::uint64_t steps = ++trail->steps;
-  const std::uint64_t needed = order_ < 0.5                  ? 2 * sure_steps
-                               : trail->used < trail->passed ? sure_steps
-                               : trail->from_start           ? 1
-                                                             : 2;
+  if (order_ < least_order && trail->even_steps < 2 * sure_steps) return std::nullopt;
+  const std::uint64_t needed = trail->used < trail->passed ? sure_steps : trail->from_start ? 1 : 2;
   if (steps < needed || (trail->passed < trail->due && !std::has_single_bit(steps))) return std::nullopt;
   return lead_of(*trail);
 }
@@ -140,8 +140,8 @@ Trails::Lead Trails::lead_of(Trail& trail) const {
                 trail.crossed || (trail.from_start && trail.last.last.segment.id.pack.rank == 0)};
 
   // What is fetched in vain at a trail's end is bounded by what the trail has used.
-  const std::uint64_t earned =
-      std::max({least_fetched_bytes, read + read / 4, trail.passed / (shape_.archive_alone ? 1 : 2)});
+  const std::uint64_t halves = !shape_.archive_alone ? 1 : trail.from_start ? 16 : 2;
+  const std::uint64_t earned = std::max({least_fetched_bytes, read + read / 4, trail.passed / 2 * halves});
   const std::uint64_t ample =
       shape_.archive_alone ? shape_.memory_bytes : std::max(ample_fetched_bytes, 2 * read);
   const std::uint64_t window = std::min({earned, ample, part_of(shape_.memory_bytes / 3 * 2)});

@@ -10,6 +10,10 @@
 
 namespace cairn::client {
 
+constexpr std::int64_t start_in_pack(const format::FrameRef& frame) {
+  return std::int64_t{frame.segment.id.offset} + frame.offset;
+}
+
 /// Not safe on several threads.
 class Trails {
  public:
@@ -44,6 +48,7 @@ class Trails {
     bool backwards = false;
     bool crossed = false;  ///< From one writer to the next.
     std::uint64_t steps = 0;
+    std::uint64_t even_steps = 0;  ///< In a row, with no gap or about the last.
     std::uint64_t last_gap = 0;
     std::uint64_t used = 0;
     std::uint64_t passed = 0;  ///< With the gaps.
@@ -58,7 +63,7 @@ class Trails {
   };
 
   Step nearest(const Read& read);
-  void begin(const Read& read);
+  Trail& begin(const Read& read);
   /// Under the writer of its last frame.
   Trail& file(const Trail& trail);
   void judge(bool orderly) { order_ += ((orderly ? 1 : 0) - order_) / 8; }

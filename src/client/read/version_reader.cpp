@@ -4,6 +4,8 @@
 
 #include "base/text.hpp"
 #include "client/cells/expectation.hpp"
+#include "client/read/key_order.hpp"
+#include "client/read/key_pattern.hpp"
 #include "client/segments/open_index.hpp"
 #include "commit/protocol/validate.hpp"
 #include "format/frame.hpp"
@@ -13,8 +15,6 @@ namespace {
 
 // Bounds the memory of a stream's plan, and the wait for its first byte.
 constexpr std::uint64_t most_planned_bytes = 2 * GiB;
-// The index's pages for so many are all asked for at once.
-constexpr std::size_t many_keys = 8;
 
 CellMap whole_as_bytes(Point shape, Target cells) {
   shape.push_back(static_cast<std::int64_t>(size_of(std::exchange(cells.type, Type::bytes))));
@@ -39,8 +39,8 @@ VersionReader::VersionReader(std::shared_ptr<Context> context, const commit::Rec
 std::optional<BlockInfo> VersionReader::stat(std::string_view key) const {
   commit::check_key(key);
   check_process();
-  ThreadFingers::Lent finger(fingers_);
-  const auto value = index_.find(format::block_key(key), finger);
+  ThreadLoops::Lent own(loops_);
+  const auto value = index_.find(format::block_key(key), own.finger);
   if (!value) return std::nullopt;
   format::BlockEntry entry = format::parse_block(*value);
   return BlockInfo{std::string(key), entry.size, std::move(entry.layout)};
@@ -98,8 +98,8 @@ void VersionReader::for_each_extent(std::string_view key, const format::BlockEnt
   }
 }
 
-void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& entry,
-                         FrameReads& reads) const {
+std::uint64_t VersionReader::plan(const ReadRequest& request, const format::BlockEntry& entry,
+                                  FrameReads& reads) const {
   auto* const into = static_cast<std::byte*>(request.into);
   check_expectation(request, entry.layout.type, entry.size);
   check_range(request.key, entry.size, request.offset, request.size);
@@ -108,14 +108,15 @@ void VersionReader::plan(const ReadRequest& request, const format::BlockEntry& e
       [&](const format::Extent& extent, std::uint64_t within, std::uint64_t size, std::uint64_t at) {
         reads.add(extent, within, size, into != nullptr ? into + (at - request.offset) : nullptr);
       });
+  return request.size;
 }
 
-void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& entry,
-                         FrameReads& reads) const {
+std::uint64_t VersionReader::plan(const BlockRequest& request, const format::BlockEntry& entry,
+                                  FrameReads& reads) const {
   const auto& [key, shape, into, match, offset] = request;
   const std::uint64_t wanted = check_expectation(request, entry.layout, entry.size);
   check_range(key, entry.size, offset, wanted);
-  if (wanted == 0) return;
+  if (wanted == 0) return 0;
   if (into.data == nullptr) fail(Errc::invalid, "the place for {} is a null pointer", quote(key));
   if (into.strides.empty()) return plan(ReadRequest{key, offset, into.data.get(), wanted}, entry, reads);
 
@@ -130,6 +131,7 @@ void VersionReader::plan(const BlockRequest& request, const format::BlockEntry& 
           reads.add(extent, within + done, part, cells, at - request.offset + done);
         }
       });
+  return wanted;
 }
 
 // A few small reads are usually followed by many, all over the version. A restart's ranks are too many to
@@ -171,27 +173,57 @@ FrameReads VersionReader::new_reads(FrameReads::Staging staging, unsigned sharer
 }
 
 template <class Request>
-void VersionReader::read_all(std::span<const Request> requests) {
-  // In key order, each page of the index is needed once, however few of them the cache holds.
-  std::vector<const Request*> sorted;
-  sorted.reserve(requests.size());
-  for (const Request& request : requests) sorted.push_back(&request);
-  if (!std::ranges::is_sorted(sorted, {}, &Request::key)) std::ranges::sort(sorted, {}, &Request::key);
-
+void VersionReader::read_one(const Request& request) {
   FrameReads reads = new_reads();
-  ThreadFingers::Lent finger(fingers_);
-  finger.guesses = sorted.size() < many_keys;
-  const auto key_at = [&](std::size_t i) { return format::block_key(sorted[i]->key); };
-  std::vector<Type> types;
-  types.reserve(sorted.size());
-  for (std::size_t hinted = finger.guesses ? sorted.size() : 0; const Request* request : sorted) {
-    if (types.size() == hinted) hinted = index_.expect_keys(key_at, hinted, sorted.size());
-    const format::BlockEntry entry = block(request->key, finger);
-    plan(*request, entry, reads);
-    types.push_back(entry.layout.type);
-  }
+  ThreadLoops::Lent own(loops_);
+  const auto guessed = own.loop.take(request.key);
+  const format::BlockEntry entry =
+      guessed ? format::parse_block(guessed->entry) : block(request.key, own.finger);
+  if (guessed) reads.supply(guessed->bytes);
+  const bool whole = plan(request, entry, reads) == entry.size;
+  const bool waited = reads.fill();
+  check_values(request, entry.layout.type);
+  if (guessed || !whole || !entry.first) return;
+  using Wait = GetLoop::Wait;
+  const Wait wait = !waited ? Wait::none
+                    : context_->session.archive || segments_.evicted(entry.first->segment.id.pack.txn)
+                        ? Wait::archive
+                        : Wait::buffer;
+  if (const std::size_t count = own.loop.note(request.key, wait); count > 0)
+    guess(own.loop, count, entry.size);
+}
+
+void VersionReader::guess(GetLoop& loop, std::size_t count, std::uint64_t block_bytes) {
+  const std::size_t most_bytes = std::min(context_->options.memory_bytes / 16, 16 * MiB);
+  count = std::min(count, most_bytes / (block_bytes + 2 * sizeof(GuessedBlocks::Block)));
+  if (count < 2 || guess_failed_) return;
+  const auto tried = attempt([&] {
+    std::vector<std::string> keys = continue_keys(loop.recent_keys(), index_, count);
+    if (keys.empty()) return;
+    const auto guessed = read_guessed(std::move(keys), index_, new_reads(), ahead_, most_bytes);
+    context_->guessed.insert(guessed.get(), guessed);
+    loop.expect(guessed);
+  });
+  if (tried.ok()) return;
+  check_interrupt();
+  guess_failed_ = true;
+}
+
+template <class Request>
+void VersionReader::read_all(std::span<const Request> requests) {
+  if (requests.size() == 1) return read_one(requests.front());
+  FrameReads reads = new_reads();
+  ThreadLoops::Lent own(loops_);
+  own.finger.guesses = requests.size() < many_keys;
+  std::vector<Type> types(requests.size());
+  const auto key_of = [&](std::size_t i) { return std::string_view(requests[i].key); };
+  visit_in_key_order(index_, requests.size(), key_of, [&](std::size_t i) {
+    const format::BlockEntry entry = block(requests[i].key, own.finger);
+    plan(requests[i], entry, reads);
+    types[i] = entry.layout.type;
+  });
   reads.fill();
-  for (std::size_t i = 0; i < sorted.size(); ++i) check_values(*sorted[i], types[i]);
+  for (std::size_t i = 0; i < requests.size(); ++i) check_values(requests[i], types[i]);
 }
 
 void VersionReader::read(std::span<const ReadRequest> requests) {

@@ -3,7 +3,7 @@
 
 #include "client/context/context.hpp"
 #include "client/read/frame_reads.hpp"
-#include "client/read/thread_fingers.hpp"
+#include "client/read/get_loop.hpp"
 
 namespace cairn::client {
 
@@ -46,10 +46,15 @@ class VersionReader {
   template <class Visit>
   void for_each_extent(std::string_view key, const format::BlockEntry& entry, std::uint64_t offset,
                        std::uint64_t size, const Visit& visit) const;
-  void plan(const BlockRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
+  /// Both return how many bytes the request wants.
+  std::uint64_t plan(const ReadRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
+  std::uint64_t plan(const BlockRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
+  /// Goes on with the thread's loop.
+  template <class Request>
+  void read_one(const Request& request);
+  void guess(GetLoop& loop, std::size_t count, std::uint64_t block_bytes);
   template <class Request>
   void read_all(std::span<const Request> requests);
-  void plan(const ReadRequest& request, const format::BlockEntry& entry, FrameReads& reads) const;
 
   const std::shared_ptr<Context> context_;
   const VersionInfo info_;
@@ -59,7 +64,9 @@ class VersionReader {
   std::atomic<bool> turns_stuck_ = false;  ///< Paused holders would otherwise delay every read.
   SegmentReader segments_;
   const format::IndexReader index_;
-  mutable ThreadFingers fingers_;
+  mutable ThreadLoops loops_;
+  std::atomic<bool> guess_failed_ =
+      false;  ///< No read needs a guess, so they must not all wait for one in vain.
   ReadAhead ahead_;
   std::atomic<std::uint64_t> small_reads_ = 0;
 };

@@ -12,24 +12,24 @@ inline std::size_t memory_of(const std::string& bytes) { return bytes.size() + 2
 
 /// What was made of recently read frames. A frame's place names its transaction, so none can go stale.
 /// Safe on many threads.
-template <class Content>
+template <class Content, class Place = format::FrameRef>
 class PlaceCache {
  public:
   explicit PlaceCache(std::size_t bytes) : contents_(bytes) {}
 
-  std::shared_ptr<const Content> find(const format::FrameRef& place) {
+  std::shared_ptr<const Content> find(const Place& place) {
     const std::lock_guard lock(mutex_);
     return contents_.find(place).value_or(nullptr);
   }
 
-  void insert(const format::FrameRef& place, const std::shared_ptr<const Content>& content) {
+  void insert(const Place& place, const std::shared_ptr<const Content>& content) {
     const std::lock_guard lock(mutex_);
     contents_.insert(place, content, memory_of(*content));
   }
 
  private:
   std::mutex mutex_;
-  Lru<format::FrameRef, std::shared_ptr<const Content>> contents_;
+  Lru<Place, std::shared_ptr<const Content>> contents_;
 };
 
 /// Index pages. As stored they are several times smaller, so those spare a large index its round trips.

@@ -16,9 +16,9 @@ constexpr int looks_until_stalled = 10s / look_period;
 // What the node has in memory or on its other disks is still served.
 constexpr Millis longest_wait_aside = 1s;
 
-constexpr std::array calls_to_disks{PutShard::type,     ReplaceShard::type, ReadShard::type,
-                                    ReadArchived::type, StageSegment::type, Evict::type,
-                                    PutKeys::type,      MergeKeys::type,    FetchKeys::type};
+constexpr std::array calls_to_disks{PutShard::type,  ReplaceShard::type, ReadShard::type, ReadArchived::type,
+                                    ReadParts::type, StageSegment::type, Evict::type,     PutKeys::type,
+                                    MergeKeys::type, FetchKeys::type};
 
 }  // namespace
 

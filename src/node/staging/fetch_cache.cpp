@@ -43,18 +43,18 @@ bool FetchCache::knows(const format::FrameRef& range) {
   return loading_.contains(range) || loaded_.find(range);
 }
 
-std::vector<format::FrameRef> FetchCache::parts_of(const format::SegmentRef& segment) {
-  const format::FrameRef first{segment}, end{segment, segment.length};
+std::vector<format::FrameRef> FetchCache::overlapping(const format::FrameRef& range) {
+  const format::FrameRef first{range.segment}, end{range.segment, range.offset + range.length};
   const std::lock_guard lock(mutex_);
   std::vector<format::FrameRef> known = loaded_.keys_between(first, end);
   for (auto load = loading_.lower_bound(first); load != loading_.end() && load->first < end; ++load)
     known.push_back(load->first);
   std::ranges::sort(known);
   std::vector<format::FrameRef> parts;
-  for (const format::FrameRef& part : known) {
-    if (part.length < segment.length &&
-        (parts.empty() || parts.back().offset + parts.back().length <= part.offset))
-      parts.push_back(part);
+  for (std::uint32_t covered = range.offset; const format::FrameRef& part : known) {
+    if (part == range || covered >= end.offset || part.offset + part.length <= covered) continue;
+    parts.push_back(part);
+    covered = part.offset + part.length;
   }
   return parts;
 }

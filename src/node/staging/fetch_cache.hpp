@@ -24,8 +24,9 @@ class FetchCache {
   void await_load(const format::FrameRef& range, const std::stop_token& stop);
   /// Whether get would start no load.
   bool knows(const format::FrameRef& range);
-  /// The ranges within a segment that it knows, in order, with no two that overlap, and without the whole.
-  std::vector<format::FrameRef> parts_of(const format::SegmentRef& segment);
+  /// Other ranges that it knows, which cover as much of this one as they can. Each ends beyond the one
+  /// before.
+  std::vector<format::FrameRef> overlapping(const format::FrameRef& range);
   void forget(TxnId txn);
 
  private:

@@ -15,27 +15,33 @@ constexpr Millis patch_grace = 2s;
 
 }  // namespace
 
-std::vector<Buffer> SegmentPatchwork::complete(const format::SegmentRef& segment, const Fetch& here,
+std::vector<Buffer> SegmentPatchwork::complete(const format::FrameRef& range,
+                                               std::span<const format::FrameRef> known, const Fetch& here,
                                                const Fetch& beside) {
-  const std::vector<format::FrameRef> known = cache_.parts_of(segment);
+  const std::uint32_t end = range.offset + range.length;
   std::vector<format::FrameRef> gaps;
-  std::uint32_t at = 0;
+  std::vector<format::FrameRef> used;
+  std::uint32_t at = range.offset;
   for (const format::FrameRef& part : known) {
-    if (part.offset > at) gaps.push_back({segment, at, part.offset - at});
-    at = part.offset + part.length;
+    if (part.offset > at) gaps.push_back({range.segment, at, part.offset - at});
+    const std::uint32_t from = std::max(at, part.offset);
+    at = std::min(end, part.offset + part.length);
+    used.push_back({range.segment, from, at - from});
   }
-  if (at < segment.length) gaps.push_back({segment, at, segment.length - at});
+  if (at < end) gaps.push_back({range.segment, at, end - at});
   if (known.empty() || gaps.size() > most_gaps) return {};
 
   std::map<std::uint32_t, std::future<Result<Buffer>>> patches;
-  const auto expect = [&](const format::FrameRef& range) -> Callback<Buffer> {
+  const auto expect = [&](const format::FrameRef& patch, std::uint32_t skip = 0) -> Callback<Buffer> {
     const auto promise = std::make_shared<std::promise<Result<Buffer>>>();
-    patches[range.offset] = promise->get_future();
-    return [promise](Result<Buffer> bytes) { promise->set_value(std::move(bytes)); };
+    patches[patch.offset] = promise->get_future();
+    return [promise, skip, length = patch.length](Result<Buffer> bytes) {
+      promise->set_value(bytes.ok() ? bytes.value().slice(skip, length) : std::move(bytes));
+    };
   };
-  for (const format::FrameRef& part : known) {
-    if (cache_.get(part, expect(part)))
-      cache_.load(part, [&](const auto& publish) { publish(beside(part)); });
+  for (std::size_t i = 0; i < known.size(); ++i) {
+    if (cache_.get(known[i], expect(used[i], used[i].offset - known[i].offset)))
+      cache_.load(known[i], [&](const auto& publish) { publish(beside(known[i])); });
   }
   std::ranges::sort(gaps, {}, &format::FrameRef::length);
   for (const format::FrameRef& gap : gaps) {

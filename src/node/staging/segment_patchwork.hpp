@@ -1,4 +1,4 @@
-// Completes a segment of which small reads have already fetched parts, so the archive sends no byte twice.
+// Completes a range of which other reads have already fetched parts, so the archive sends no byte twice.
 #pragma once
 
 #include "node/staging/fetch_cache.hpp"
@@ -13,10 +13,11 @@ class SegmentPatchwork {
 
   explicit SegmentPatchwork(FetchCache& cache) : cache_(cache) {}
 
-  /// The segment's bytes in order, or none if it had better be fetched whole. `here` is called on this
-  /// thread, for the longest gap, and its failure is passed on. `beside` is called on others, perhaps after
-  /// the return.
-  std::vector<Buffer> complete(const format::SegmentRef& segment, const Fetch& here, const Fetch& beside);
+  /// The range's bytes in order, or none if it had better be fetched whole. `known` was overlapping it before
+  /// its load began, so no two loads wait for each other. `here` is called on this thread, for the longest
+  /// gap, and its failure is passed on. `beside` is called on others, perhaps after the return.
+  std::vector<Buffer> complete(const format::FrameRef& range, std::span<const format::FrameRef> known,
+                               const Fetch& here, const Fetch& beside);
   void stop() { gaps_.stop(); }
 
  private:

@@ -151,14 +151,14 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
     write_header(all.segment, record);
     (void)keep(record);
   };
+  const std::vector<format::FrameRef> known = cache_.overlapping(fetched);
   const auto load = [=, this, due = after(patience)](const FetchCache::Publish& publish,
                                                      const TransferWindow::Progress& progress) {
     Budget::Share memory;
     const auto reserve = [&] {
       if (!small && !memory) memory = await_share(fetch_memory_, fetched.length);
     };
-    pass_on(publish, fetched == all ? fetch_rest(all.segment, due, patience, progress, reserve)
-                                    : fetch(fetched, due, fetch_patience(patience, progress), reserve));
+    pass_on(publish, fetch_rest(fetched, known, due, patience, progress, reserve));
   };
   const bool is_new =
       cache_.get(fetched, [range, start = fetched.offset, done = std::move(done)](Result<Buffer> bytes) {
@@ -168,8 +168,7 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const auto start = [this, fetched, load](const TransferWindow::Progress& progress) {
     cache_.load(fetched, [&](const FetchCache::Publish& publish) { load(publish, progress); });
   };
-  if (!small && fetched == all && format::is_long(all.segment.id.pack) &&
-      cache_.parts_of(all.segment).empty()) {
+  if (!small && fetched == all && format::is_long(all.segment.id.pack) && known.empty()) {
     const auto deliver = [this, all, pass_on](const Buffer& record) {
       cache_.load(all, [&](const FetchCache::Publish& publish) { pass_on(publish, record); });
     };
@@ -310,8 +309,8 @@ Buffer Stager::fetch(const format::FrameRef& range, Instant due, const archive::
   return std::move(downloaded.value());
 }
 
-Buffer Stager::fetch_rest(const format::SegmentRef& segment, Instant due, Millis patience,
-                          const TransferWindow::Progress& progress,
+Buffer Stager::fetch_rest(const format::FrameRef& range, std::span<const format::FrameRef> known, Instant due,
+                          Millis patience, const TransferWindow::Progress& progress,
                           const std::function<void()>& before_memory) {
   const auto here = [&](const format::FrameRef& gap) {
     return fetch(gap, due, fetch_patience(patience, progress), before_memory)
@@ -320,9 +319,9 @@ Buffer Stager::fetch_rest(const format::SegmentRef& segment, Instant due, Millis
   const auto beside = [=, this](const format::FrameRef& gap) {
     return fetch(gap, due, fetch_patience(patience), [] {}).slice(format::shard_header_bytes, gap.length);
   };
-  const std::vector<Buffer> patches = patchwork_.complete(segment, here, beside);
-  if (patches.empty()) return fetch(whole(segment), due, fetch_patience(patience, progress), before_memory);
-  const Buffer record = Buffer::allocate(format::shard_header_bytes + segment.length);
+  const std::vector<Buffer> patches = patchwork_.complete(range, known, here, beside);
+  if (patches.empty()) return fetch(range, due, fetch_patience(patience, progress), before_memory);
+  const Buffer record = Buffer::allocate(format::shard_header_bytes + range.length);
   for (auto next = payload_of(record).begin(); const Buffer& patch : patches)
     next = std::copy_n(patch.data(), patch.size(), next);
   return record;

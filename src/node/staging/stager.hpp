@@ -44,9 +44,10 @@ class Stager {
   /// Like download. If the archive fails, it tries a copy that another node has staged.
   Buffer fetch(const format::FrameRef& range, Instant due, const archive::Patience& patience,
                const std::function<void()>& before_memory);
-  /// The same for a whole segment, but for the parts of it that are known.
-  Buffer fetch_rest(const format::SegmentRef& segment, Instant due, Millis patience,
-                    const TransferWindow::Progress& progress, const std::function<void()>& before_memory);
+  /// The same, but for what the `known` ranges have.
+  Buffer fetch_rest(const format::FrameRef& range, std::span<const format::FrameRef> known, Instant due,
+                    Millis patience, const TransferWindow::Progress& progress,
+                    const std::function<void()>& before_memory);
   std::optional<Buffer> borrow(const format::FrameRef& range);
   void check_due(Instant due) const;
   bool has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes = 0) const;

@@ -92,6 +92,7 @@ class Scoped : public Api {
     const NodeId node = owner.links.map()->holders(segment, 0).front();
     return {call(session, ReadShard{{segment.id, 0}, 0, 1}, node).code(),
             call(session, ReadArchived{all, false, 20s}).code(),
+            call(session, ReadParts{{all, false, 20s}, false, {{0, 0, 1}}}, node).code(),
             call(session, ReadShared{all, 20s}).code(),
             call(session, VerifyArchived{segment}).code(),
             call(session, StageSegment{segment}).code(),
