@@ -33,7 +33,9 @@ void Writer::advance() {
 
 void Writer::write() {
   Tiers& tiers = world_.tiers;
-  if (flight_ && flight_->stranded(rank_.map())) {
+  // The library also moves a segment away from slow nodes.
+  const bool slow = writing().receipt && !receipt_.revised && world_.random.percent(2);
+  if (flight_ && (flight_->stranded(rank_.map()) || (slow && !flight_->met_full_node()))) {
     // Another number stands for the other names of its shards. Like the library, it asks for no room first.
     if (const auto anew = tiers.place(rank_.map(), writing().txn, tiers.segment(*sealed_).ref.length)) {
       ++world_.counts["segments placed anew"];
