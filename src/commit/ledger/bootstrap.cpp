@@ -248,8 +248,10 @@ void take_logged_fences(Ledger& ledger, const Remains& remains) {
 std::vector<LastingKey> later_in_log(const Ledger& ledger, const Remains& remains) {
   std::vector<LastingKey> later;
   for (const auto& [key, logged] : remains.lasting) {
-    if (std::pair(logged.incarnation, logged.latest.edition) >
-        std::pair(ledger.survivors().incarnation, ledger.lasting().edition_of(key)))
+    const LastingKey adopted = ledger.lasting().at(key);
+    const auto order = std::pair(logged.incarnation, logged.latest.edition) <=>
+                       std::pair(ledger.survivors().incarnation, adopted.edition);
+    if (std::is_gt(order) || (std::is_eq(order) && logged.latest.value != adopted.value))
       later.push_back(logged.latest);
   }
   return later;

@@ -40,16 +40,16 @@ void LastingKeys::set_edition(const std::string& key, std::uint64_t edition) {
   if (!key.starts_with(deed_prefix)) last_setting_ = std::max(last_setting_, edition);
 }
 
-std::uint64_t LastingKeys::edition_of(const std::string& key) const {
+LastingKey LastingKeys::at(const std::string& key) const {
   const auto found = keys_.find(key);
-  return found == keys_.end() ? 0 : found->second.edition;
+  return found == keys_.end() ? LastingKey{key} : LastingKey{key, found->second.value, found->second.edition};
 }
 
 std::vector<LastingKey> LastingKeys::since(std::uint64_t edition, std::size_t bytes) const {
   std::vector<LastingKey> changed;
   std::size_t taken = 0;
   for (auto next = by_edition_.upper_bound(edition); next != by_edition_.end() && taken < bytes; ++next) {
-    changed.push_back({next->second, keys_.at(next->second).value, next->first});
+    changed.push_back(at(next->second));
     taken += serial::encode(changed.back()).size();
   }
   return changed;

@@ -22,13 +22,14 @@ class LastingKeys {
 
   /// Takes any of the catalog's keys.
   void load(const std::string& key, const std::string& value);
-  /// Puts an edition before each change to such a key.
+  /// Puts an edition before each change to such a key. A write that is cut between the two leaves the old
+  /// value, or none.
   void stamp(std::vector<catalog::Change>& changes);
 
   /// The latest.
   std::uint64_t edition() const { return by_edition_.empty() ? 0 : by_edition_.rbegin()->first; }
-  /// 0 if it has none.
-  std::uint64_t edition_of(const std::string& key) const;
+  /// Empty, and of edition 0, if it is not known.
+  LastingKey at(const std::string& key) const;
   /// Of the last change to any but a deed. Those wait for an entry that is appended anyway.
   std::uint64_t last_setting() const { return last_setting_; }
   /// Those that have changed since that edition, in order, up to about so many bytes.

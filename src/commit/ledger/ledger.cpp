@@ -117,14 +117,14 @@ Ledger::Ledger(const std::map<std::string, std::string>& stored) {
 bool Ledger::load_lasting(const std::string& key, const std::string& value) {
   if (!LastingKeys::covers(key)) return false;
   lasting_.load(key, value);
-  if (key.starts_with(rule_prefix)) {
+  if (value.empty()) {
+    if (key.starts_with(quota_prefix)) quotas_.erase(key.substr(quota_prefix.size()));
+  } else if (key.starts_with(rule_prefix)) {
     runs_[key.substr(rule_prefix.size())].rule = decode_stored<Rule>(value);
     changed_runs_.insert(key.substr(rule_prefix.size()));
   } else if (key.starts_with(grant_prefix)) {
     const auto grant = decode_stored<Grant>(value);
     grants_[grant.id] = grant;
-  } else if (key.starts_with(quota_prefix) && value.empty()) {
-    quotas_.erase(key.substr(quota_prefix.size()));
   } else if (key.starts_with(quota_prefix)) {
     const auto quota = decode_stored<Quota>(value);
     quotas_[quota.prefix] = quota;

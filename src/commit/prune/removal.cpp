@@ -46,13 +46,15 @@ Answer plan_removal(const CoordinatorState& state, const Admission& admission,
   const Ledger::Run& run = ledger.run(query.run);
   if (run.being_removed()) return {.records = {ledger.at(run.record.removal)}};
   check_exists(ledger, query.run);
-  if (!run.open.empty() || state.parties.count(query.run, run.record.owner, Standing::present) > 0) {
+  const bool present = state.parties.count(query.run, run.record.owner, Standing::present) > 0;
+  // A command with no open version is about to open one, or to end.
+  if (!run.open.empty() || (present && run.record.held)) {
     fail(Errc::refused, "run {} cannot be deleted: it belongs to {}, which has {}", quote(query.run),
          name_owner(ledger, query.run), run.open.empty() ? "a live writer" : "an open version");
   }
   if (!run.being_read.empty())
     fail(Errc::refused, "run {} cannot be deleted: a job is restoring it", quote(query.run));
-  if (admission.may_return(query.run))
+  if (present || admission.may_return(query.run))
     return {.waits_for = name_owner(ledger, query.run) + " may still have a live writer"};
   const Record* last = nullptr;
   for (const TxnId txn : attempts_of(run)) {
@@ -105,7 +107,7 @@ void advance_removals(CoordinatorState& state) {
     // A recovery must not take the old run's records for rivals of a new one's, nor its rule for the new
     // one's.
     if (!ledger.has_unpublished(grave_name(name, run.record.removal)) &&
-        ledger.lasting().edition_of(std::string(rule_prefix) + name) <= ledger.cluster().logged_edition)
+        ledger.lasting().at(std::string(rule_prefix) + name).edition <= ledger.cluster().logged_edition)
       free_name(ledger, name);
   }
 }

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "commit/ledger/archived_catalog.hpp"
+#include "commit/ledger/survivors.hpp"
 #include "unit/commit/samples.hpp"
 
 namespace cairn::commit {
@@ -145,6 +146,25 @@ TEST_F(Site, ACredentialFromBeforeAGapCountsOnlyOnceTheLogIsMended) {
   found_gap = lost;
   pass(12s);
   EXPECT_FALSE(recovered(remains(lost, lost + 1)).grants().at(ada.id).revoked);
+}
+
+TEST_F(Site, AWriteThatIsCutAfterItsEditionCountsForNothing) {
+  catalog["edition/rule/run"] = encode_stored(std::uint64_t{1});
+  load(1);
+  EXPECT_FALSE(recovered(remains()).run("run").rule.keep);
+
+  order(query::SetRule{"run", {Retention{1}, 1}});
+  auto cut = catalog;
+  order(query::SetRule{"run", {std::nullopt, 2}});
+  for (const auto& [key, value] : catalog) {
+    if (key.starts_with(edition_prefix)) cut[key] = value;
+  }
+  catalog::Adopted adopted;
+  adopted.records = cut;
+  adopted.incarnation = 1;
+  Ledger ledger(carry_over(adopted));
+  found(ledger, remains(), Membership(nodes));
+  EXPECT_FALSE(ledger.run("run").rule.keep);
 }
 
 TEST_F(Site, CredentialsOfAnEarlierReleaseGoToTheArchiveToo) {
