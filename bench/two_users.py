@@ -43,7 +43,6 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> None:
     data["alone"] = data["small"]
     for run, content in data.items():
         (cluster.dir / run).write_bytes(content)
-    save(cluster, "alone", range(1, 4), options.period)
     over = threading.Event()
     with ThreadPoolExecutor() as pool:
         endless = itertools.takewhile(lambda _: not over.is_set(), itertools.count(1))
@@ -59,6 +58,12 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> None:
         cluster.run("persist", "small", "newest", "--timeout", "2m")
         cluster.set_archive("rate=0")
         large.result()
+    # This comes last, or the room that is kept for it would serve a latecomer.
+    cluster.run("persist", "large", "newest")
+    cluster.set_archive(f"rate={options.rate_mb}MB/s")
+    for version in range(1, 6):
+        save(cluster, "alone", [version])
+        cluster.run("persist", "alone", version)
     for run, content in data.items():
         if cluster.run("get", run, "newest", "data").out != content:
             raise SystemExit(f"run {run} has wrong bytes")

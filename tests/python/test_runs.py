@@ -177,6 +177,9 @@ def test_status_and_advice(store: cairn.Store, run: cairn.Run) -> None:
     assert (1, 2) in [(ranks.first, ranks.last) for ranks in waiting.awaited if not ranks.arrived]
     assert [(name, info.version) for name, info in status.activity.timeline] == [(run.name, 1), (run.name, 2)]
     assert abs(status.activity.runs[0].times.decided - time.time()) < PATIENCE_S
+    everything = store.status().activity.prefixes[0]
+    assert (everything.prefix, everything.archive_quota) == ("", None)
+    assert 0 < status.activity.runs[0].usage.archive_bytes <= everything.usage.archive_bytes
     assert [node.node for node in status.nodes if node.reachable] == [0, 1, 2, 3]
     shown = json.loads(subprocess.check_output(["cairn", "status", "--json"]))
     assert (status.survives, status.changes) == (shown["survives"], shown["changes"])

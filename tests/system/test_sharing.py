@@ -29,13 +29,13 @@ def stored(cluster: Cluster, run: str) -> int:
 def test_a_small_job_saves_while_a_large_one_waits_for_room(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "128MiB")
     with drain_held(cluster):
-        put(cluster, "large", 1, 40 * MiB)
-        waiting = waiting_put(cluster, "large", 2, 40 * MiB, "the buffer is full")
+        put(cluster, "large", 1, 32 * MiB)
+        waiting = waiting_put(cluster, "large", 2, 32 * MiB, "the buffer is full")
         put(cluster, "small", 1, 300 * KiB)
         assert waiting.running
     waiting.finish()
     check(cluster, "small", 1, 300 * KiB)
-    check(cluster, "large", 2, 40 * MiB)
+    check(cluster, "large", 2, 32 * MiB)
 
 
 def test_a_small_version_is_persisted_before_a_large_one_that_came_first(start: Start) -> None:

@@ -1,0 +1,79 @@
+// How runs share the drain.
+#include <gtest/gtest.h>
+
+#include "unit/commit/rig.hpp"
+
+namespace cairn::commit {
+namespace {
+
+class DrainLanes : public testing::Test, public Rig {
+ protected:
+  DrainLanes() {
+    log_answers = true;
+    fail_over();
+    settle();
+    watch = [this](NodeId node, const Relay::Effects& effects) {
+      for (const auto& [id, task] : effects.started) {
+        if (const auto* drain = std::get_if<DrainTask>(&task))
+          started.insert(drain->portion.root.segment.id.pack.txn);
+        if (const auto* pause = std::get_if<PauseTask>(&task); pause != nullptr && node == 0) {
+          for (const TxnId txn : pause->txns) paused[txn] += pause->time;
+        }
+      }
+    };
+  }
+
+  TxnId commit(const std::string& run, std::uint64_t bytes) {
+    const PartyId party = verdicts.size() + 1;
+    Report writer = finished(writer_of(party, party));
+    writer.run = run;
+    writer.writing->receipt->totals = {bytes, bytes, bytes};
+    report(0, writer);
+    settle();
+    EXPECT_EQ(verdicts.at(party).state, State::committed);
+    return verdicts.at(party).txn;
+  }
+
+  /// At 10 MiB a second.
+  void drain_for(Millis time) {
+    for (; time > 0ms; time -= 100ms) {
+      facts[0].sent_bytes += MiB;
+      pass(100ms);
+    }
+  }
+
+  std::set<TxnId> started;
+  std::map<TxnId, Millis> paused;
+};
+
+TEST_F(DrainLanes, FourLikeRunsGoAtOnceAndASmallerOneBesideThem) {
+  std::set<TxnId> first;
+  for (const char* run : {"a", "b", "c", "d"}) first.insert(commit(run, 400 * MiB));
+  commit("a", 100 * MiB);
+  commit("e", 300 * MiB);
+  first.insert(commit("f", 100 * MiB));
+  EXPECT_EQ(started, first);
+}
+
+TEST_F(DrainLanes, ALongBacklogOfSmallVersionsHidesNoOtherRun) {
+  for (int version = 0; version < 300; ++version) commit("flood", KiB);
+  EXPECT_TRUE(started.contains(commit("small", KiB)));
+  EXPECT_TRUE(started.contains(commit("large", 100 * MiB)));
+  EXPECT_EQ(started.size(), 8 + 2);
+}
+
+TEST_F(DrainLanes, ALargeVersionPausesForAnothersFewPacksWithinBounds) {
+  const TxnId large = commit("large", 2 * GiB);
+  commit("large", 4 * MiB);
+  drain_for(10s);
+  EXPECT_TRUE(paused.empty());
+  commit("small", 40 * MiB);
+  drain_for(7s);
+  EXPECT_EQ(paused[large], 4s);
+  drain_for(60s);
+  EXPECT_NEAR(paused[large].count(), 8000, 500);
+  EXPECT_EQ(paused.size(), 1);
+}
+
+}  // namespace
+}  // namespace cairn::commit
