@@ -39,7 +39,8 @@ class EarlyBytes::Piece {
       shards_.reset();
       promise_.set_value(got.ok() && got.value().size() == range.length ? got.value() : Buffer());
     }
-    return await(bytes_);
+    // A signal handler may be waiting for its own thread.
+    return ready_within(bytes_, until(due_)) ? bytes_.get() : Buffer();
   }
 
   const format::FrameRef range;
