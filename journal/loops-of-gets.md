@@ -15,8 +15,8 @@ inside the `get` before. That needs no thread, and shows in the worst call: 7 to
 
 | µs a block, of 12,000 B | Before | Now | `get_many` | By |
 |---|---|---|---|---|
-| Writers' order, shuffled keys | 283 | 18 | 14 | Trails |
-| Key order, dealt to four writers | 325 | 19 | 14 | Trails |
+| Writers' order, shuffled keys | 283 | 18 | 14 to 16 | Trails |
+| Key order, dealt to four writers | 325 | 19 | 14 to 16 | Trails |
 | Every sixth | 258 | 64 | 53 | Guesses |
 | Key order, written shuffled | 466 | 34 | 16 | Guesses |
 | Random: requests a block | 1 | 1.02 | | Neither |
@@ -42,6 +42,6 @@ Listing 2 million evicted keys took 20 s, with 8 pages in flight. A walk that ha
 
 ## Wrong guesses
 
-- I let a trail of four steps take any nearby read, and counted that as order. Random reads of 256 blocks then fetched three times their bytes ahead. Only even steps count now, and it is under 1%.
+- I let a trail of four steps take any nearby read, and counted that as order. Random reads of 256 blocks then asked for three times their bytes ahead. Only even steps count now, and it is under 1%.
 - A trail that reached the next writer waited for its old turn to ask for more, and read 24 frames one by one: 3.4 s from the archive alone, and now 1.1.
 - Guesses first staged every segment that they touched. For one block in a thousand, that is 200 times the bytes (computed). They now stage as `get_many` does.

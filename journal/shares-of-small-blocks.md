@@ -4,7 +4,7 @@ Blocks under 4 KiB share frames of 64 KiB. A restart on other ranks wants one bl
 
 ## Smaller frames fail
 
-That goal needs frames of 2 KiB. A first trial had found only 1.2% more stored at 4 KiB, but on shuffled blocks, which have nothing in common. These are the solvers' samples in their own order, with the fast effort, against frames of 64 KiB:
+That goal needs frames of 2 KiB. A first trial had found only 1.2% more stored at 4 KiB, probably because its blocks were shuffled and had nothing in common. These are the solvers' samples in their own order, with the fast effort, against frames of 64 KiB:
 
 | Frames | Athena | Dedalus | Meep | Rayleigh-Taylor | Text | Noise | ns a byte to encode the samples |
 |---|---|---|---|---|---|---|---|
