@@ -36,6 +36,13 @@ void append_outcomes(auto& from, Relay::Effects& to) {
 
 int stage_of(const Writing& writing) { return writing.finished() ? 2 : writing.receipt ? 1 : 0; }
 
+// See ReportNotice::spare_keys.
+void restore_keys(const Report& before, Report& report) {
+  if (!before.writing || !before.writing->receipt || !report.writing || !report.writing->receipt) return;
+  Receipt& receipt = *report.writing->receipt;
+  if (receipt.keys.empty() && !receipt.revised) receipt.keys = before.writing->receipt->keys;
+}
+
 }  // namespace
 
 bool Relay::Entry::keyed() const {
@@ -162,6 +169,7 @@ void Relay::receive(PeerId peer, ReportNotice notice) {
     // The coordinator repeats a refusal that still stands.
     if (entry.verdict && entry.verdict->refusal()) entry.verdict.reset();
     notice.report.admitted |= entry.verdict && !entry.verdict->final();
+    if (entry.report) restore_keys(*entry.report, notice.report);
     entry.kept_back = routine(entry, notice.report);
     entry.report = std::move(notice.report);
     if (!entry.kept_back || due(entry)) changed_.insert(party);
@@ -181,6 +189,7 @@ bool Relay::routine(const Entry& entry, const Report& newer) {
   if (!entry.verdict || entry.verdict->final()) return false;
   const Writing& was = *entry.report->writing;
   const Writing& now = *newer.writing;
+  if (was.receipt && now.receipt && was.receipt->keys != now.receipt->keys) return false;
   const std::uint64_t allowed = entry.verdict->allowed;
   // After a gap in the serials, it may have been at another home.
   return newer.serial == entry.report->serial + 1 && now.txn == entry.verdict->txn && now.held == was.held &&

@@ -48,11 +48,12 @@ void Rank::leave(Party& party) {
 void Rank::send(Party& party) {
   if (std::exchange(party.changed, false)) ++party.report.serial;
   Node& home = world_.node(home_);
-  world_.schedule.send(
-      process, home.process,
-      [this, &home, stay = stay_, notice = commit::ReportNotice{party.report, map_.stamp}]() mutable {
-        home.receive(*this, stay, std::move(notice));
-      });
+  commit::ReportNotice notice{party.report, map_.stamp};
+  if (party.home_has_keys) notice.spare_keys();
+  world_.schedule.send(process, home.process,
+                       [this, &home, stay = stay_, notice = std::move(notice)]() mutable {
+                         home.receive(*this, stay, std::move(notice));
+                       });
   if (!home.process.alive && world_.random.percent(50)) {
     world_.schedule.after(process, 2ms, [this, stay = stay_] { broken(stay); });
   }
@@ -86,7 +87,7 @@ void Rank::hear(std::uint64_t stay, const commit::VerdictNotice& notice) {
     search_.end();
   }
   if (const auto found = parties_.find(notice.party); found != parties_.end()) {
-    found->second.home_has_keys = notice.has_keys;
+    found->second.changed |= std::exchange(found->second.home_has_keys, notice.has_keys) && !notice.has_keys;
     if (notice.verdict) take_verdict(found->second, *notice.verdict);
     if (!found->second.decided() && found->second.report.renew(date_)) {
       found->second.changed = true;

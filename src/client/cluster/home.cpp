@@ -139,7 +139,9 @@ void Home::send(Party& party) {
     party.changed |= std::exchange(writing->queued, queued) != queued;
   }
   if (std::exchange(party.changed, false)) ++party.report.serial;
-  home_.channel->notify(net::pack(commit::ReportNotice{party.report, session_.links.map()->stamp}));
+  commit::ReportNotice notice{party.report, session_.links.map()->stamp};
+  if (party.standing.home_has_keys) notice.spare_keys();
+  home_.channel->notify(net::pack(notice));
   party.sent = Clock::now();
   if (!unanswered_ && !party.report.gone) unanswered_ = 0ms;
   tick_within(tick_period);
@@ -171,7 +173,7 @@ void Home::hear(std::uint64_t number, const net::Incoming& message) {
   }
   if (const auto found = parties_.find(notice.party); found != parties_.end()) {
     Party& party = found->second;
-    party.standing.home_has_keys = notice.has_keys;
+    party.changed |= std::exchange(party.standing.home_has_keys, notice.has_keys) && !notice.has_keys;
     if (notice.verdict && take_verdict(party.report, party.standing, *notice.verdict) &&
         party.standing.decided() && party.decided) {
       party.decided();

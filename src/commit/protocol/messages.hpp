@@ -166,6 +166,12 @@ struct ReportNotice {
   static constexpr std::uint16_t type = 1;
   Report report;
   MapStamp map;
+
+  /// For a home that has said that it has them. It takes them from the report before, or says that it cannot.
+  void spare_keys() {
+    if (report.writing && report.writing->receipt && !report.writing->receipt->revised)
+      report.writing->receipt->keys.clear();
+  }
 };
 
 /// Home to writer: the answer to each report, and news as it comes.

@@ -74,6 +74,14 @@ TEST_F(EarlyIndex, AReceiptIsAnsweredThoughNoVerdictComes) {
   EXPECT_EQ(notices, 1);
 }
 
+TEST_F(EarlyIndex, KeysNeedNotComeAgainUnlessTheyAreRevised) {
+  hand_in(0, {.keys = "k", .early = true});
+  hand_in(0, {});
+  EXPECT_EQ(relays[0].receipts_of({1}, {}).keys.at(1), "k");
+  hand_in(0, {.revised = true});
+  EXPECT_TRUE(relays[0].receipts_of({1}, {1}).keys.empty());
+}
+
 TEST_F(EarlyIndex, TheLastHoldersAreJudged) {
   repairs_end = false;
   hand_in_early();
