@@ -35,8 +35,9 @@ bool& part_of(commit::SlowParts& parts, Way way) {
 std::optional<commit::WayPace> pace_to_report(Way way, const PaceRecord& record) {
   if (is_archive(way)) return record.latest(archive_silent_after, archive_pace_lasts);
   std::optional<commit::WayPace> pace = record.best();
-  // A disk's cache takes a burst many times as fast as the disk could go on.
-  if (const auto sustained = is_link(way) ? std::nullopt : record.sustained(suspect_after); pace && sustained)
+  // A cache or a socket's buffer moves a burst many times as fast as the way could go on.
+  if (const auto sustained = way == Way::link_out ? std::nullopt : record.sustained(suspect_after);
+      pace && sustained)
     pace->bytes_per_s = std::min(pace->bytes_per_s, 2 * *sustained);
   return pace;
 }
