@@ -93,3 +93,15 @@ of them were worse. Those with a competing drain were not repeated.
 They were seen to stay in the buffer for minutes. That is ordinary eviction, and no leak: only persisted versions are pruned, and their shards wait
 until a write needs the room. An heir may still be reading them. On four nodes with 512 MiB, a pruned version's shards stayed through a restart, counted as
 no unpersisted bytes, and were gone after six more versions had filled the buffer.
+
+## Surveys, and what limits the rate
+
+Each portion asked every node for its boot, and then the holders for their shards: 4,096 calls for one version on 16 real nodes, and about a million on 256. The boot now comes with the shards.
+A version that lacked only a dead node's shards was surveyed again every 5 s, in vain. It now rests for a minute, or until the nodes change.
+
+At a load of 40 to 50, 8 nodes gave 64 and 70%, and 16 gave 56 and 58%. The empty node's link carried almost nothing for the first 1.0 to 1.3 s, in which the node starts and the first segments are gathered.
+After that it carried 24 MB/s on 8 nodes and about 20 on 16, which are 82% and 74% by the goal's count. So only a longer repair than this one of 11 s can reach 75%. On 16 nodes a full link there
+would need 93% of every survivor's, before headers. Two reads at a time for each gatherer gave 61 and 56%, and were dropped.
+
+On 64 real nodes, six versions of 43 GB still awaited repair 18 s after the last commit. Two dead nodes are in 44% of the stripes, so 114 GB had to be read, at the 7 to 14 GB/s of those nodes,
+and only after `replace_after`. That is a calculation; the run was not repeated.

@@ -79,6 +79,23 @@ The narrow stripes from before that point stay. By calculation they waste at mos
 That alone still failed one run in three. The leader's last shards waited at full nodes for a drain, and 2 ms after that drain had ended, before any node
 could evict, the coordinator saw a deadlock. Full nodes had their grace only when they held the first in line. Now they have it whichever version they hold.
 
+Two slow nodes became needed together, on 12 nodes once the buffer was a third full. A stripe cannot do without both, so two links at a tenth then cost 7.3 to 7.9 times the healthy stall, and otherwise
+1.7 to 1.8. They are now needed one at a time: 2.0, 1.5 and 1.3, and 1.47 for a checkpoint of 12 s. Ten nodes need 1.17, the verdict takes 1.8 s, and what was on its way is sent again.
+Two slow or hung disks cost 1.1. Above five eighths of the buffer, both are still awaited.
+
+## Trials that were the load
+
+On real machines, sound nodes sent each other gigabytes of filler as each phase tailed off. To repeat it, 16 nodes shared four cores, and 256 ranks wrote, read and drained 1.3 GB three times.
+
+| Change | Trials, in two runs | Their MB |
+|---|---|---|
+| None | 32, 30 | 1,802, 2,024 |
+| A link is no suspect with less on its way than a full one has | 16, 20 | 845, 972 |
+| A disk or inflow that has been under load reports at most twice what it sustained. Bodies that lay in their sockets had made the usual rate 11 GB/s | 0, 1 | 0, 91 |
+
+Two suspects also had the same peer try its link at once. Each trial counted only its own filler, so the peer failed and a slow node was cleared. They now count all.
+A peer's disk must now also end a sync to pass. That follows the guess above, which is still not proven.
+
 ## Why a restart waited after the link was well
 
 At 16605ac, with a link at 1% for 90 s, `ss -ti` showed the archive's connections to the owner with round trips of 2.5 s and
@@ -89,6 +106,6 @@ The reported 90 to 150 s were not reproduced; they fit a few more doublings. Rea
 
 ## Left
 
-- A recalled share loses its half-sent packs. That is seconds, and shows in a drain of 9 s.
+- A drain of 8.8 s takes 11.8 and 12.8 beside a slow link, and the goal is 11.6. Eleven nodes need 9.3, and all wait 1.6 s for the verdict. A recalled share also loses its half-sent packs.
 - An index range that a node has already taken, and the keys at a slow home, are not moved.
 - The way to the archive has no trial, since that would write to the user's archive.
