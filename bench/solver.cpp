@@ -9,7 +9,6 @@
 
 #include <algorithm>
 
-#include "base/slices.hpp"
 #include "cli/bench/source.hpp"
 #include "p4est/checkpoint.hpp"
 
@@ -17,7 +16,7 @@ namespace {
 
 using namespace advection;
 
-const int finest_level = std::stoi(std::getenv("LEVEL"));
+constexpr int finest_level = 11;
 
 struct MeshBox {
   std::vector<std::byte> bytes;
@@ -28,7 +27,6 @@ struct Way {
   const char* name;
   std::optional<cairn::Run> run;
   bool background = false;
-  long period_us = 0, awake_us = 0;
   std::vector<double> periods, blocked, reductions;
   std::vector<double> background_cpu;
 };
@@ -74,8 +72,6 @@ class Job {
     if (way.run) commit = checkpoint(*way.run, *forest).start_commit(way.background);
     if (commit && !way.background) commit->wait();
     way.blocked.push_back(now_for_all() - began);
-    cairn::Slices::awake_us = way.awake_us;
-    cairn::Slices::period_us = way.period_us;
     for (int cycle = 0; cycle < cycles; ++cycle) {
       advance(*forest, finest_level, 4);
       adapt(*forest, finest_level);
@@ -83,9 +79,7 @@ class Job {
       const double before = MPI_Wtime();
       MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, MPI_COMM_WORLD);
       if (!commit || !way.background || !commit->ready()) way.reductions.push_back(MPI_Wtime() - before);
-      if (commit && commit->ready()) cairn::Slices::period_us = 0;
     }
-    cairn::Slices::period_us = 0;
     if (commit) commit->wait();
     way.background_cpu.push_back(cpu_of_other_threads() - cpu);
     way.periods.push_back(now_for_all() - began);
@@ -118,7 +112,7 @@ void measure(const char* folder, std::size_t bytes, int rounds) {
   };
   const cairn::StoreOptions blocking{.effort = cairn::StoreOptions::Effort::fast, .spool = "off"};
 
-  const int trial_cycles = finest_level > 11 ? 4 : 30;
+  constexpr int trial_cycles = 30;
   Way trial{"trial", run("trial", blocking)};
   Way alone{"alone"};
   for (Way* way : {&alone, &alone, &trial, &trial}) job.period(*way, trial_cycles);
@@ -130,15 +124,11 @@ void measure(const char* folder, std::size_t bytes, int rounds) {
   // With the default memory, little of so small a state would reach the disk.
   std::array ways{Way{"none"}, Way{"blocking", run("blocking", blocking)},
                   Way{"memory", run("memory", {.memory_bytes = bytes + (64 << 20), .spool = "off"}), true},
-                  Way{"10/1", run("m1", {.memory_bytes = bytes + (64 << 20), .spool = "off"}), true, 10000, 1000},
-                  Way{"20/1", run("m2", {.memory_bytes = bytes + (64 << 20), .spool = "off"}), true, 20000, 1000},
-                  Way{"40/3", run("m3", {.memory_bytes = bytes + (64 << 20), .spool = "off"}), true, 40000, 3000},
                   Way{"disk", run("disk", {.memory_bytes = 16 << 20}), true}};
   for (int round = 0; round < rounds; ++round) {
     for (Way& way : ways) job.period(way, cycles);
   }
   if (job.me.rank != 0) return;
-  fmt::print("{} cycles in {:.2f} s\n", cycles, quantile(ways[0].periods, 0.5));
   const double interval = 10 * quantile(ways[1].blocked, 0.5);
   for (const Way& way : ways) {
     const double added = quantile(way.periods, 0.5) - quantile(ways[0].periods, 0.5);

@@ -11,7 +11,6 @@
 #include <future>
 
 #include "base/address_space.hpp"
-#include "base/slices.hpp"
 #include "base/threads.hpp"
 #include "net/name_lookups.hpp"
 
@@ -51,10 +50,7 @@ Loop::Loop(bool backs_off)
     pthread_setname_np(pthread_self(), "cairn-net");
     current_loop = this;
     const auto busy = asio::make_work_guard(*context_);
-    while (!context_->stopped()) {
-      const auto left = Slices::await();
-      left.count() > 0 ? context_->run_one_for(left) : context_->run_one();
-    }
+    context_->run();
   });
   has_heap.wait();
 }

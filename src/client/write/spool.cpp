@@ -1,6 +1,5 @@
 #include "client/write/spool.hpp"
 
-#include "base/slices.hpp"
 #include "base/text.hpp"
 #include "base/units.hpp"
 #include "client/write/spool_file.hpp"
@@ -67,7 +66,6 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
   }
 
   std::optional<Batch> take(const std::stop_token& stop) {
-    Slices::await();
     std::unique_lock lock(mutex_);
     filled_.wait(lock, stop, [this] { return entries_.empty() ? closed_ : !entries_.front().slot || lost_; });
     check_stop(stop);

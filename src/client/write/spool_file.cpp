@@ -11,7 +11,6 @@
 
 #include "base/crc32c.hpp"
 #include "base/result.hpp"
-#include "base/slices.hpp"
 
 namespace cairn::client {
 namespace {
@@ -117,7 +116,6 @@ std::vector<Buffer> SpoolFile::read(const Slot& slot) {
   std::vector<Buffer> buffers(slot.sizes.size());
   std::ranges::transform(slot.sizes, buffers.begin(), Buffer::allocate);
   transfer(::preadv, "cannot read its file", file_, buffers, slot.offset);
-  Slices::await();
   if (checksum_of(buffers) != slot.checksum) fail(Errc::corrupt, "its disk gave back other bytes");
   free(slot);
   return buffers;
