@@ -18,6 +18,8 @@ From `MPI_File_open` to the first write took 4 to 14 ms, with that copy. The cen
 
 With the search reused, the fast codec's ratios on files of AMReX and LAMMPS, and on a mix of those, changed by under 0.4%.
 
+On an idle machine, three runs of `bench/exec.sh DIR stall` gave 1.02, 0.97 and 1.05 for blocks, 1.08, 0.99 and 1.06 for rows, and 1.10, 1.01 and 1.05 for `ofstream`.
+
 ## What failed
 
 - The benchmark first showed 1.05 for every case. Its buffer had been made smaller, so all waited for an archive of 100 MB/s.

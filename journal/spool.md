@@ -111,6 +111,30 @@ The mended benchmark then ran once with 16 ranks, on a machine of its own whose 
 | Threads on the rank's core. Periods with no checkpoint took 1.0 to 2.0 s, so this row is noise | 11.9% | -6.9% | 4.0% | 10, 78, 151 |
 | Two spare cores | 10.5% | 0.7% | 4.3% | 9, 13, 14 |
 
+### Every core busy, on an idle machine
+
+Three runs of seven periods with 16 ranks, while the host withheld 5 to 25% of the CPU time: memory added 4.7, 4.9 and 4.0%, and a spool in a file system in memory 5.7, 9.7 and 6.4%.
+With two spare cores for all, memory added 10.5, 1.9 and 1.5%. The spool then added 17, 5.9 and 7.6%, as its puts wait for threads that share those two cores.
+
+**Common slices of the clock were then tried,** and are in the history. While a commit is in the background, the network's thread, the packer and the spool start work only in the first part of each period of the
+real-time clock. If ranks lose time because they are stopped at different moments, that should bring the cost down to the CPU time. These are six runs of five periods, with 12 ranks, a real disk, and a host that withheld nothing.
+
+| | Added, % | Mean | Blocked, and background CPU, ms | `MPI_Allreduce`, p90 in µs |
+|---|---|---|---|---|
+| No checkpoint | | | | 11 to 14 |
+| Blocking | 9.7 to 16.4 | 12.3 | 640, 68 | 12 to 15 |
+| Memory | 2.2 to 6.1 | 4.1 | 51, 40 | 94 to 199 |
+| The same, awake for 1 ms in 10 | 2.4 to 4.6 | 3.7 | 51, 42 | 68 to 93 |
+| 1 ms in 20 | 2.1 to 4.9 | 3.8 | 51, 42 | 51 to 77 |
+| 3 ms in 40 | 1.8 to 5.9 | 4.2 | 52, 40 | 45 to 79 |
+| 16 MiB and the disk | 3.8 to 10.0 | 7.3 | 126, 72 | 217 to 504 |
+
+Slices halve a collective's tail, but the run's length shows no gain, in a noise of about one point. They delay the commit, and need the hosts' clocks to agree, so they were taken out.
+Three of the runs allowed three more levels of refinement, which changed neither the length of a cycle nor the result.
+
+The CPU time alone is 1.4% of the interval in memory, and 3.1% with the disk. But even a blocking commit adds 2.3 points more than it blocks, with nothing of the library running beside the solver. The drain then runs on
+the same machine, whose 32 CPUs are probably twin threads of 16 cores, and on a site it would not. Less that, memory would add about 1.8% and the disk 5%. That is inferred, and not measured.
+
 ## The blocking stall, against 0.4.0
 
 0.4.0 and 94efb6e, which has the spool and the modelled codec, ran `cairn bench` in turn on 32 EPYC cores: 16 nodes in memory, uncapped links, TLS, no wrong byte.
