@@ -92,10 +92,11 @@ class Links {
   /// The same for a reply of `bytes` that is a node's work, which first takes a turn on our own link.
   template <class Request>
   std::future<Result<Buffer>> pull(NodeId node, const Request& request, std::size_t bytes, Wait wait,
-                                   const Buffer& reply_place = {}) {
+                                   const Buffer& reply_place = {}, const std::stop_token& stop = {}) {
     auto promise = std::make_shared<std::promise<Result<Buffer>>>();
     channel(node, Lane::bulk_read);
     inflow_->acquire(bytes, request.priority, [=, this](std::shared_ptr<net::Window::Turn> turn) {
+      if (stop.stop_requested()) return promise->set_value(Status{Errc::unavailable, "it was cancelled"});
       const auto end_turn = hold(std::move(turn));
       call(
           node, Lane::bulk_read, request, wait,

@@ -78,7 +78,7 @@ std::vector<Buffer> rebuild_from_shards(Resources& node, const commit::ClusterMa
   for (const std::uint8_t index : sources) {
     const ReadShard request{segment.shard(index), 0, segment.shard_bytes(), mending.priority};
     replies[index] =
-        node.links().pull(map.holders(segment, index).front(), request, request.length, read_wait);
+        node.links().pull(map.holders(segment, index).front(), request, request.length, read_wait, {}, stop);
   }
   std::vector<Buffer> shards(segment.placement.shards());
   for (auto& [index, reply] : replies) {
