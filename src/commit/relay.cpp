@@ -16,11 +16,6 @@ constexpr Millis served_lately = 30s;
 // Well below a writer's beat.
 constexpr Millis longest_unanswered = 150ms;
 
-// The drain that follows a commit would take the cores and links from its verdicts. So where those are many,
-// tasks wait a millisecond for each.
-constexpr std::uint32_t fewest_for_hush = 32;
-constexpr Millis longest_hush = 75ms;
-
 constexpr std::size_t unsettled_per_beat = 512;
 constexpr std::size_t most_open = 32'768;
 // The coordinator needs about a tick for so many ranks, and several times as long if each comes alone.
@@ -130,10 +125,7 @@ void Relay::take_verdict(PartyId party, const Verdict& verdict) {
     notify(party, entry);
     // Such a rank does not say that it leaves. Should the notice be lost, the record answers its next report.
     const auto& writing = entry.report->writing;
-    if (verdict.final() && verdict.ending.ok() && writing && writing->txn == verdict.txn) {
-      forget(party);
-      ++told_of_commit_;
-    }
+    if (verdict.final() && verdict.ending.ok() && writing && writing->txn == verdict.txn) forget(party);
   } else if (verdict.final() && !changed_.contains(party)) {
     forget(party);
   }
@@ -302,16 +294,7 @@ Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
   const bool news = window_.open() && !(changed_.empty() && results_.empty());
   if (term_ != 0 && (facts || (mark_.number > 0 && (news || owes_batch_))))
     effects_.batch = next_batch(std::move(facts));
-  Effects effects = std::exchange(effects_, {});
-  if (const std::uint32_t told = std::exchange(told_of_commit_, 0); told >= fewest_for_hush)
-    hushed_until_ = now_ + std::min(Millis(told), longest_hush);
-  const auto builds = [](const auto& task) { return std::holds_alternative<BuildTask>(task.second); };
-  if (now_ < hushed_until_ && std::ranges::none_of(effects.started, builds)) {
-    effects_.started.swap(effects.started);
-    effects_.cancelled.swap(effects.cancelled);
-    effects_.released.swap(effects.released);
-  }
-  return effects;
+  return std::exchange(effects_, {});
 }
 
 Batch Relay::next_batch(std::optional<NodeFacts> facts) {

@@ -132,8 +132,6 @@ class Relay {
   PartyId resume_at_ = 0;  ///< In `changed_`, so that all get their turn while the window is the limit.
   std::size_t unsettled_turn_ = 0;
   bool uncompared_ = false;
-  std::uint32_t told_of_commit_ = 0;  ///< Ranks, since the last take.
-  Millis hushed_until_{0};
   bool crowd_waits_ = false;
   std::optional<Millis> unserved_for_;  ///< Its own pauses included.
   bool owes_batch_ = false;             ///< The coordinator waits for one.

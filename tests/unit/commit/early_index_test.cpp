@@ -145,11 +145,8 @@ TEST(Holdings, CoverOnlyWhatLiesOnTheSameHoldersOfOneSegment) {
   for (const Holding& other : others) EXPECT_FALSE(known.covers(other));
 }
 
-TEST(ManyVerdicts, LeaveAHomeBeforeItsTasksStart) {
+TEST(ManyVerdicts, LeaveBeforeTheirRanksAreForgotten) {
   Rig rig;
-  rig.log_answers = true;
-  rig.fail_over();
-  rig.pass(1s);
   constexpr std::uint32_t ranks = 2000;
   for (std::uint32_t rank = 0; rank < ranks; ++rank)
     rig.report(rank % Rig::nodes, writer_of(1 + rank, 1, rank, ranks));
@@ -159,12 +156,15 @@ TEST(ManyVerdicts, LeaveAHomeBeforeItsTasksStart) {
     writer.writing->txn = rig.verdicts.at(1).txn;
     rig.report(rank % Rig::nodes, writer);
   }
+  std::size_t known_when_told = 0;
+  rig.watch = [&](NodeId, const Relay::Effects& effects) {
+    if (!effects.forgotten.empty()) known_when_told = rig.coordinator->parties();
+  };
   rig.settle();
-  EXPECT_EQ(rig.verdicts.at(ranks).state, State::committed);
+  for (const auto& [party, verdict] : rig.verdicts) ASSERT_EQ(verdict.state, State::committed);
+  EXPECT_EQ(rig.verdicts.size(), ranks);
+  EXPECT_EQ(known_when_told, ranks);
   EXPECT_EQ(rig.coordinator->parties(), 0);
-  EXPECT_EQ(rig.drains, 0);
-  rig.pass(100ms);
-  EXPECT_GT(rig.drains, 0);
 }
 
 }  // namespace
