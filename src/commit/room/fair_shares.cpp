@@ -49,9 +49,10 @@ FairShares::FairShares(const Ledger& ledger, const OpenVersions& versions, const
   if (asking == nullptr && room.used() + room.wanted < room.limit / 8) return;
   const std::vector<RoomClaim> claims = claims_of(ledger, versions, asking);
   std::uint64_t undivided = room.half();
-  for (std::size_t others = claims.size(); const RoomClaim& claim : claims) {
-    const std::uint64_t share = undivided / others--;
-    if (claim.need() > share || others == 0) {
+  for (std::size_t left = claims.size(); left > 0; --left) {
+    const RoomClaim& claim = claims[claims.size() - left];
+    const std::uint64_t share = undivided / left;
+    if (claim.need() > share || left == 1) {
       large_ones_drain_ |= claim.unpersisted > 0 || claim.commits;
       undivided -= share;
       continue;

@@ -31,7 +31,7 @@ Usage usage_of(const Ledger& ledger, const OpenVersions& versions, const Ledger:
 std::vector<Quota> quotas_for(const Ledger& ledger, const Grant& caller) {
   std::vector<Quota> quotas;
   for (const auto& [prefix, quota] : ledger.quotas()) {
-    const auto is_under = [&](const std::string& name) { return covers(prefix, name); };
+    const auto is_under = std::bind_front(covers, prefix);
     if (caller.allows(Access::read, prefix) || std::ranges::any_of(caller.runs, is_under) ||
         std::ranges::any_of(caller.prefixes, is_under))
       quotas.push_back(quota);

@@ -3,6 +3,7 @@
 
 #include <atomic>
 #include <deque>
+#include <set>
 
 #include "base/limits.hpp"
 #include "base/threads.hpp"
