@@ -111,7 +111,8 @@ Buffer EarlyBytes::take(const Pieces& pieces, const format::FrameRef& frames) {
     } else {
       joined = part;
     }
-    if ((piece->taken += part.size()) < bytes.size()) continue;
+    piece->taken += part.size();
+    if (piece->taken < bytes.size()) continue;
     const std::lock_guard lock(mutex_);
     const auto held = by_end_.find({frames.segment, piece->end()});
     if (held != by_end_.end() && *held->second == piece) drop(held->second);
