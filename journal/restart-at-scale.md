@@ -1,0 +1,12 @@
+# A restart of thousands of ranks
+
+On 64 real nodes, 8,000 ranks restarted 64 GB of mesh in 25 s, where the floor takes 6.5 (many-ranks.md).
+
+## The questions, written before the runs
+
+That run's counters, read again, refute its guess. Of the 93 GB that nodes sent, only 57 reached the readers' hosts. The other 36 went from node to node, within five seconds.
+One machine, with 256 ranks and 16 nodes on eight cores, shows none of this: it asks for each byte once. So 16 nodes and 31 hosts of 2 cores, with 2,000 ranks, are to answer:
+
+1. What do nodes send each other in a restart: trials of links, the drain or repair?
+2. How long are the meeting, the lookups and the reads, and how much is read twice?
+3. Where does a cell read wait during a checkpoint: in the network, a node's threads or its disk?
