@@ -58,7 +58,8 @@ class Connection : public Resident, public std::enable_shared_from_this<Connecti
   /// A client uses TLS if its setting asks for it. A server, which gives its context, follows the client.
   void attach(std::unique_ptr<Stream> stream, TlsContext serving = nullptr);
   void send(Kind kind, std::uint64_t call, Outgoing message);
-  void withdraw(std::uint64_t call) { outbox_.withdraw(call); }
+  /// Returns whether none of the call will leave.
+  bool withdraw(std::uint64_t call) { return outbox_.withdraw(call); }
   /// Sends the body that the server has asked for. Throws Invalid if none waits.
   void release_body();
   /// Answers a nudge.

@@ -6,6 +6,7 @@
 #pragma once
 
 #include <memory>
+#include <stop_token>
 #include <string>
 #include <vector>
 
@@ -36,6 +37,7 @@ struct Incoming {
   std::uint16_t type = 0;
   std::string head;
   Buffer body;  ///< From Buffer::allocate, so it can go to disk as it is, or else a `reply_place`.
+  std::stop_token withdrawn;  ///< For a call: its client has given it up, and the answer will be dropped.
 };
 
 /// The client at the other end of an accepted connection. Sending to a closed one does nothing.
@@ -95,7 +97,8 @@ class Channel {
   /// A request or reply over the size limits gives Invalid. A timeout is noticed within 100 ms. `done` must
   /// not throw. Returns a ticket for cancel.
   virtual std::uint64_t call(Outgoing request, Millis timeout, Callback<Incoming> done) = 0;
-  /// Fails the call, and frees its request unless the socket has already taken a part of it.
+  /// Fails the call, and frees its request unless the socket has already taken a part of it. The server
+  /// is told to drop a bulk reply.
   virtual void abandon(std::uint64_t ticket, std::string why) = 0;
   void cancel(std::uint64_t ticket) { abandon(ticket, "the call was cancelled"); }
   /// May be lost. It is dropped if many are already queued. Throws Invalid if it is over the size limits.

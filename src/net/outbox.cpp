@@ -47,15 +47,16 @@ void Outbox::release(std::chrono::microseconds held) {
   queue_.splice(std::next(queue_.begin()), queue_, std::prev(queue_.end()));
 }
 
-void Outbox::withdraw(std::uint64_t call) {
+bool Outbox::withdraw(std::uint64_t call) {
   const auto found = std::ranges::find_if(
       queue_, [&](const Entry& entry) { return entry.kind == Kind::call && entry.call == call; });
-  if (found == queue_.end()) return;
+  if (found == queue_.end()) return false;
   if (found == queue_.begin() && written_ > 0) {
     for (Buffer& part : found->message.body) part = Buffer::copy_of(part);
-  } else {
-    erase(found);
+    return false;
   }
+  erase(found);
+  return true;
 }
 
 void Outbox::withdraw_all() {

@@ -36,7 +36,8 @@ class Outbox {
   void push(Kind kind, std::uint64_t call, Outgoing message);
   /// Lets go of a call's buffers, for which the caller may be waiting. Its message is dropped, or goes on
   /// from a copy if a part of it has been written.
-  void withdraw(std::uint64_t call);
+  /// Returns whether none of it will leave.
+  bool withdraw(std::uint64_t call);
   /// Drops every message of which no part has been written.
   void withdraw_all();
 

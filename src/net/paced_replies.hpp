@@ -27,6 +27,10 @@ class PacedReplies {
   /// That turn is not wanted now.
   void withdraw_offer() { offered_ = false; }
   bool waiting() const { return !waiting_.empty(); }
+  /// Returns how many that had not been sent it has dropped.
+  std::size_t drop(std::uint64_t call) {
+    return std::erase_if(waiting_, [call](const auto& reply) { return reply.first == call; });
+  }
   /// Gives up those that have not been sent, and returns their calls.
   std::vector<std::uint64_t> shed() {
     std::vector<std::uint64_t> calls;

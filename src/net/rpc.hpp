@@ -70,6 +70,7 @@ struct Call {
   Callback<ReplyOf<Request>> reply;
   Owner client = Owner::none;
   std::uint64_t peer = 0;  ///< The connection's Peer::id.
+  std::stop_token withdrawn;
 };
 
 /// Passes each message to the handler for its type. Register all handlers before listening.
@@ -89,7 +90,7 @@ class Router {
               respond(Outgoing{Request::type, serial::encode(result.value()), {}, priority});
             }
           };
-          handler(std::move(request), {std::move(in.body), std::move(reply), peer->client(), peer->id()});
+          handler(std::move(request), {std::move(in.body), std::move(reply), peer->client(), peer->id(), std::move(in.withdrawn)});
         });
   }
 

@@ -51,6 +51,10 @@ void ServerConnection::start(std::unique_ptr<Stream> stream) {
 void ServerConnection::answer(std::uint64_t call, std::size_t head_bytes, Result<Outgoing> result) {
   if (!open()) return;
   unanswered_head_bytes_ -= head_bytes;
+  if (const auto work = in_work_.extract(call); work && work.mapped().stop_requested()) {
+    --unanswered_;
+    return;
+  }
   Kind kind = result.ok() ? Kind::reply : Kind::failure;
   Outgoing message = result.ok() ? std::move(result.value()) : Outgoing{0, serial::encode(result.failure())};
   if (const Status sizes = check_sizes(message); !sizes.ok()) {
@@ -94,6 +98,7 @@ void ServerConnection::on_message(Message message) {
   if (message.kind == Kind::held) return time_body(std::chrono::microseconds(message.call));
   owes_sign_of_life_ = true;
   if (message.kind == Kind::pulse) return;
+  if (message.kind == Kind::withdraw) return drop_call(message.call);
   body_turn_.reset();
   body_began_.reset();
   body_lapse_ = {};
@@ -106,6 +111,7 @@ void ServerConnection::on_message(Message message) {
       return send_failure(message.call, "too many of this client's calls are unanswered");
     ++unanswered_;
     unanswered_head_bytes_ += head_bytes;
+    message.content.withdrawn = in_work_[message.call].get_token();
     respond = [answer = std::make_shared<Answer>(handle_, message.call, head_bytes, std::move(share))](
                   Result<Outgoing> result) { answer->give(std::move(result)); };
   } else if (message.kind != Kind::notice) {
@@ -118,6 +124,11 @@ void ServerConnection::on_message(Message message) {
   } catch (...) {
     respond(current_failure());
   }
+}
+
+void ServerConnection::drop_call(std::uint64_t call) {
+  if (const auto work = in_work_.find(call); work != in_work_.end()) work->second.request_stop();
+  unanswered_ -= replies_.drop(call);
 }
 
 void ServerConnection::send_failure(std::uint64_t call, const char* why) {
@@ -152,6 +163,7 @@ bool ServerConnection::on_tick() {
   if ((offer_ || replies_.offered()) && presence_.doubt(server_->lapses, now)) send(Kind::nudge, 0, {});
   if (!outbox().empty()) return true;
   if (unanswered_ == 0 && !receiving()) {
+    end_wait();
     if (!owes_sign_of_life_) return replies_.unconfirmed_for(now).has_value();
     send(Kind::pulse, 0, {});
   } else if (now >= quiet_until_)

@@ -93,6 +93,7 @@ class ServerConnection final : public Connection {
   void on_trusted(const Caller& caller) override;
   void on_closed() override;
   void on_message(Message message) override;
+  void drop_call(std::uint64_t call);
   void send_failure(std::uint64_t call, const char* why);
 
   using Use = void (ServerConnection::*)(std::shared_ptr<Window::Turn>);
@@ -142,6 +143,7 @@ class ServerConnection final : public Connection {
   std::shared_ptr<Handle> handle_;
   std::uint64_t seat_ = 0;
   std::size_t unanswered_ = 0;
+  std::map<std::uint64_t, std::stop_source> in_work_;  ///< The calls that a handler has.
   std::size_t unanswered_head_bytes_ = 0;
   std::size_t recent_notices_ = 0;
   std::uint64_t heard_bytes_ = 0;

@@ -58,7 +58,7 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
   const auto layout = std::bit_cast<Layout>(bytes);
   if (layout.magic != magic) fail(Errc::invalid, "the bytes received are not in Cairn's protocol");
   if (layout.checksum != checksum_of(layout)) fail(Errc::invalid, "a message's header failed its checksum");
-  if (layout.kind < Kind::handshake || layout.kind > Kind::held)
+  if (layout.kind < Kind::handshake || layout.kind > Kind::withdraw)
     fail(Errc::invalid, "a message is of an unknown kind");
   const auto priority = static_cast<Priority>(layout.pace);
   if (priority > Priority::background) fail(Errc::invalid, "a message is of an unknown class");

@@ -21,6 +21,7 @@ enum class Kind : std::uint8_t {
   got = 9,     ///< The client has all of a paced reply.
   nudge = 10,  ///< The server wants a sign of life: one byte of a body that is held back, or else a pulse.
   held = 11,   ///< Follows a paced call. Its number is the microseconds for which the client held the `go`.
+  withdraw = 12,  ///< The client no longer wants the answer to that call.
 };
 
 constexpr bool may_be_paced(Kind kind) { return kind == Kind::call || kind == Kind::reply; }

@@ -106,7 +106,7 @@ void Links::poll_inflow() {
 }
 
 void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
-                  const std::weak_ptr<Done>& pending, Millis silence, std::optional<Instant> bulk_since) {
+                  const std::weak_ptr<void>& pending, Millis silence, std::optional<Instant> bulk_since) {
   network_.schedule(std::max(silence - link->silence(), 10ms), [=, this] {
     if (pending.expired()) return;
     const Millis silent = link->silence();

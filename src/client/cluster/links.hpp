@@ -27,6 +27,7 @@ constexpr Millis idle_inquiry = 2s;
 struct Wait {
   Millis timeout = std::chrono::hours(1);
   Millis silence = silence_grace;
+  std::stop_token stop;  ///< Cancels the call.
 };
 
 /// What is known of the way to a node.
@@ -64,7 +65,7 @@ class Links {
   void call(NodeId node, Lane lane, const Request& request, Wait wait, Callback<net::ReplyOf<Request>> done,
             std::vector<Buffer> body = {}, Buffer reply_place = {}) {
     const auto link = channel(node, lane);
-    const auto pending = std::make_shared<Done>();
+    const auto pending = std::make_shared<Cancel>();
     const auto bulk_since = lane == Lane::bulk_read && std::is_same_v<net::ReplyOf<Request>, Buffer>
                                 ? std::optional(bulk_replies_.began(node))
                                 : std::nullopt;
@@ -75,6 +76,9 @@ class Links {
           done(std::move(result));
         },
         std::move(body), std::move(reply_place));
+    pending->emplace(wait.stop, [weak = std::weak_ptr(link), ticket] {
+      if (const auto same = weak.lock()) same->cancel(ticket);
+    });
     watch(node, link, ticket, pending, wait.silence, bulk_since);
   }
 
@@ -149,6 +153,9 @@ class Links {
   NodeId any_node() const;
 
  private:
+  /// Lives until its call has ended.
+  using Cancel = std::optional<std::stop_callback<std::function<void()>>>;
+
   net::ChannelHooks hooks_for(NodeId node, net::ChannelHooks hooks);
   bool heeds_refusal(NodeId node, const Status& why);
   /// These need the lock.
@@ -158,7 +165,7 @@ class Links {
   std::function<void()> hold(std::shared_ptr<net::Window::Turn> turn);
   void poll_inflow();
   void watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
-             const std::weak_ptr<Done>& pending, Millis silence, std::optional<Instant> bulk_since);
+             const std::weak_ptr<void>& pending, Millis silence, std::optional<Instant> bulk_since);
 
   net::Network& network_;
   AddressBook book_;

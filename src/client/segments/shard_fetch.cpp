@@ -101,16 +101,18 @@ bool ShardFetch::plan() {
 void ShardFetch::ask(std::uint32_t index, Span span) {
   Shard& shard = shards_[index];
   // A reply that was given up may still be arriving in its place, so no place is used twice.
-  const bool placed = !options_.verify && !whole_.empty() && shard.asked.empty() &&
+  const bool placed = !options_.verify && !whole_.empty() && !shard.ever_asked &&
                       shard.wanted.covers(span) && !shard.wanted.empty();
   const std::uint32_t start = index * range_.segment.shard_bytes() + span.begin - range_.offset;
-  shard.asked = span;
-  shard.bytes = {};
+  Request earlier = std::exchange<Request>(shard, {span, shard.holder});
+  if (straggler_ && !shard.before_race && !earlier.asked.covers(span)) shard.before_race = std::move(earlier);
+  shard.call.reset(new std::stop_source);
+  shard.ever_asked = true;
   const protocol::ReadShard request{
       range_.segment.shard(index), span.begin,     span.end - span.begin, options_.priority, options_.verify,
       options_.may_redirect,       options_.verify};
   const NodeId node = map_->holders(range_.segment, index)[shard.holder];
-  const Wait wait{.silence = options_.silence};
+  const Wait wait{.silence = options_.silence, .stop = shard.call->get_token()};
   const Buffer place = placed ? whole_.slice(start, request.length) : Buffer();
   shard.reply = options_.priority == Priority::background
                     ? links_.pull(node, request, request.length, wait, place)
@@ -142,7 +144,7 @@ void ShardFetch::steer() {
 // A node that lives but whose disk hangs or crawls gives signs of life, so silence does not find it.
 bool ShardFetch::avoid_straggler() {
   const Instant began = Clock::now();
-  for (Instant given_up = Instant::max(); !avoid_slow();) {
+  for (Instant given_up = Instant::max(); !straggler_wins() && !avoid_slow();) {
     const auto awaited = std::ranges::count_if(shards_, &Shard::awaited);
     const auto first = std::ranges::find_if(shards_, &Shard::awaited);
     if (first == shards_.end()) return false;
@@ -163,8 +165,28 @@ bool ShardFetch::avoid_straggler() {
     }
     if (!ready_within(first->reply, std::clamp(waited / 4, 20ms, 100ms)) && Clock::now() >= given_up) {
       hedged_ = first->avoided = true;
+      if (!options_.verify) straggler_ = first - shards_.begin();
       break;
     }
+  }
+  return true;
+}
+
+// A node that is only busy may still be the quicker way: a stand-in joins the end of its own node's line.
+bool ShardFetch::straggler_wins() {
+  if (!straggler_) return false;
+  Shard& late = shards_[*straggler_];
+  if (!late.avoided || !late.reply.valid() || !ready_within(late.reply, 0ms)) return false;
+  straggler_.reset();
+  Result<Buffer> reply = late.reply.get();
+  if (!reply.ok() || reply.value().size() != late.asked.end - late.asked.begin) {
+    late.asked = {};
+    return false;
+  }
+  late.bytes = std::move(reply.value());
+  late.avoided = false;
+  for (Shard& shard : shards_) {
+    if (shard.before_race && shard.awaited()) static_cast<Request&>(shard) = std::move(*shard.before_race);
   }
   return true;
 }

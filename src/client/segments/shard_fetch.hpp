@@ -49,13 +49,22 @@ class ShardFetch {
     bool covers(const Span& other) const { return begin <= other.begin && other.end <= end; }
     Span with(const Span& other) const;
   };
-  struct Shard {
-    Span wanted;
+  struct Withdraw {
+    void operator()(std::stop_source* call) const { std::unique_ptr<std::stop_source>(call)->request_stop(); }
+  };
+  /// To drop one spares its node the reply.
+  struct Request {
     Span asked;
     std::size_t holder = 0;  ///< Which of the slot's nodes is being tried.
-    bool avoided = false;    ///< Its node is thought to be down or slow, so it is a last resort.
     std::future<Result<Buffer>> reply;
+    std::unique_ptr<std::stop_source, Withdraw> call;
     Buffer bytes;
+  };
+  struct Shard : Request {
+    Span wanted;
+    bool avoided = false;  ///< Its node is thought to be down or slow, so it is a last resort.
+    bool ever_asked = false;
+    std::optional<Request> before_race;  ///< What will do if the straggler wins.
     Status failure;
     bool left_out = false;  ///< Of the set that is being tried.
 
@@ -73,8 +82,10 @@ class ShardFetch {
   NodeId holder_of(const Shard& shard) const;
   /// Gives up the wanted or awaited shards of such nodes, as far as parity allows. Returns whether it did.
   bool avoid_slow();
-  /// Waits for the replies, unless one is far later than the rest. Returns whether it gave that one up.
+  /// Waits for the replies, unless one is far later than the rest. Returns whether to plan anew.
   bool avoid_straggler();
+  /// If the straggler has come before those that would stand in for it, drops them and returns true.
+  bool straggler_wins();
   /// Waits for all replies. Returns whether none was a failure.
   bool collect();
   Buffer assemble() const;
@@ -94,7 +105,8 @@ class ShardFetch {
   commit::MapStamp steered_by_;
   bool redirected_ = false;
   bool last_resort_ = false;  ///< It needs the slow nodes too.
-  bool hedged_ = false;       ///< Only one straggler is given up, so a busy cluster is not read twice.
+  std::optional<std::size_t> straggler_;  ///< The shard that races those that would stand in for it.
+  bool hedged_ = false;       ///< Only one straggler is read around, so a busy cluster is not read twice.
 };
 
 }  // namespace cairn::client

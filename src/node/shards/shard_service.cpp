@@ -69,7 +69,7 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
       };
     }
     read(request.id, request.offset, request.length, request.verify, request.priority, std::move(done),
-         call.client);
+         call.client, call.withdrawn);
   });
 
   serve_now<ListHeld>(router,
@@ -97,7 +97,7 @@ bool ShardService::full_until_drained(std::size_t bytes) const {
 }
 
 void ShardService::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
-                        Priority priority, Callback<Buffer> done, Owner client) {
+                        Priority priority, Callback<Buffer> done, Owner client, const std::stop_token& withdrawn) {
   if (length == 0 || length > limits::segment_bytes || priority > Priority::background) {
     return done(failure(Errc::invalid, "a read of {} bytes of a shard is not possible", length));
   }
@@ -106,6 +106,11 @@ void ShardService::read(const format::ShardId& id, std::uint32_t offset, std::ui
   budget.acquire(
       length,
       [=, this, done = std::move(done)](const Budget::Share& share) {
+        if (withdrawn.stop_requested()) {
+          done(Status{Errc::unavailable, "the read was withdrawn"});
+          --under_way_;
+          return;
+        }
         node_.store.read(id, offset, length, verify, priority, [this, share, done](Result<Buffer> bytes) {
           bytes.ok() ? done(bytes.value().holding(share)) : done(bytes.failure());
           --under_way_;
