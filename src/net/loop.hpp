@@ -91,6 +91,7 @@ class Loops {
   explicit Loops(unsigned count, bool back_off = false);
   /// Each in turn.
   const std::shared_ptr<Loop>& next() { return loops_[turn_++ % loops_.size()]; }
+  unsigned size() const { return loops_.size(); }
   /// Ends all the threads. It may be called again.
   void stop();
 

@@ -14,8 +14,9 @@ struct Network::Impl {
 
   const std::shared_ptr<const Identity> identity;
   Loops loops;
-  std::mutex mutex;  ///< Guards the next two.
+  std::mutex mutex;  ///< Guards the next three.
   std::optional<Loops> receivers;
+  std::optional<Loops> express;
   bool stopped = false;
 };
 
@@ -25,7 +26,10 @@ Network::Network(std::string secret, unsigned threads, Tls tls)
 Network::~Network() { stop(); }
 
 std::uint16_t Network::listen(const Address& address, ServerHooks hooks) {
-  return accept_on(address, impl_->loops, make_server(impl_->identity, address.host, std::move(hooks)));
+  const std::lock_guard lock(impl_->mutex);
+  if (impl_->stopped) fail(Errc::io, "cannot listen on {}: the network has stopped", to_string(address));
+  if (!impl_->express) impl_->express.emplace(1 + impl_->loops.size() / tuning::threads_per_express);
+  return accept_on(address, impl_->loops, *impl_->express, make_server(impl_->identity, address.host, std::move(hooks)));
 }
 
 std::shared_ptr<Channel> Network::connect(const Address& address, ChannelHooks hooks) {
@@ -52,6 +56,7 @@ void Network::stop() {
     const std::lock_guard lock(impl_->mutex);
     impl_->stopped = true;
   }
+  if (impl_->express) impl_->express->stop();
   impl_->loops.stop();
   if (impl_->receivers) impl_->receivers->stop();
 }

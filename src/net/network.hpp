@@ -130,6 +130,8 @@ struct ChannelHooks {
   std::function<void(const NodeName&)> check_node;
   /// The server has refused the handshake. If this returns false, that fails the calls as Unavailable.
   std::function<bool(const Status&)> heeds_refusal;
+  /// For small calls that someone waits for. The server gives them threads that move no bulk bytes.
+  bool express = false;
 };
 
 class Network {

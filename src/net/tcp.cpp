@@ -3,6 +3,7 @@
 #include "net/name_lookups.hpp"
 #include "net/network.hpp"
 
+#include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
 
@@ -27,6 +28,21 @@ error_code last_error() { return {errno, boost::system::system_category()}; }
 
 void set_option(int socket, int level, int option, int value) {
   ::setsockopt(socket, level, option, &value, sizeof value);
+}
+
+/// Queues that heed this mark let its packets pass others, too.
+void mark_express(int socket) {
+  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);
+  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_LOWDELAY);
+}
+
+/// By its first packet, since a connection gets its thread before any byte has come.
+bool is_express(int accepted) {
+  std::array<std::uint8_t, 256> packet{};
+  socklen_t size = packet.size();
+  ::getsockopt(accepted, IPPROTO_TCP, TCP_SAVED_SYN, packet.data(), &size);
+  const int traffic_class = packet[0] >> 4 == IPVERSION ? packet[1] : packet[0] << 4 | packet[1] >> 4;
+  return IPTOS_DSCP(traffic_class) == IPTOS_LOWDELAY;
 }
 
 /// The address as the other end would write it.
@@ -188,8 +204,8 @@ class TcpStream final : public Stream {
 /// Its handlers hold it weakly, so dropping it cancels whatever it is waiting for.
 class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
-  Dialer(asio::io_context& context, Callback<std::unique_ptr<Stream>> done)
-      : socket_(context), done_(std::move(done)) {}
+  Dialer(asio::io_context& context, bool express, Callback<std::unique_ptr<Stream>> done)
+      : socket_(context), express_(express), done_(std::move(done)) {}
 
   void start(const Address& address, NameLookups& names) {
     error_code not_numeric;
@@ -226,18 +242,20 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     set_option(socket_.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
     // Each step of a handshake is answered at once, so no packet need only acknowledge one.
     set_option(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, 0);
+    if (express_) mark_express(socket_.native_handle());
     socket_.async_connect(endpoint, tried);
   }
 
   tcp::socket socket_;
+  const bool express_;
   std::vector<tcp::endpoint> untried_;
   Callback<std::unique_ptr<Stream>> done_;
 };
 
 class Listener final : public Resident, public std::enable_shared_from_this<Listener> {
  public:
-  Listener(Loop& loop, Loops& loops, const tcp& protocol, OnAccept on_accept)
-      : loop_(loop), loops_(loops), protocol_(protocol), on_accept_(std::move(on_accept)) {}
+  Listener(Loop& loop, Loops& loops, Loops& express, const tcp& protocol, OnAccept on_accept)
+      : loop_(loop), loops_(loops), express_(express), protocol_(protocol), on_accept_(std::move(on_accept)) {}
 
   void start(Descriptor listening) {
     require(!assign(acceptor_.emplace(loop_.context()), protocol_, std::move(listening)),
@@ -270,7 +288,9 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
   void hand_over(const std::shared_ptr<Descriptor>& accepted) {
     // Only servers set this: a client that is held back may rightly see no room for longer.
     set_option(accepted->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, Millis(2 * tuning::keepalive).count());
-    const auto& target = loops_.next();
+    const bool express = is_express(accepted->get());
+    if (express) mark_express(accepted->get());
+    const auto& target = (express ? express_ : loops_).next();
     target->post([target, accepted, protocol = protocol_, on_accept = on_accept_] {
       tcp::socket socket(target->context());
       if (!assign(socket, protocol, std::move(*accepted)))
@@ -280,6 +300,7 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
 
   Loop& loop_;
   Loops& loops_;
+  Loops& express_;
   tcp protocol_;
   OnAccept on_accept_;
   std::optional<tcp::acceptor> acceptor_;
@@ -293,25 +314,26 @@ tcp::endpoint resolve_now(const Address& address) {
 
 }  // namespace
 
-std::shared_ptr<void> dial(Loop& loop, const Address& address, Callback<std::unique_ptr<Stream>> done) {
-  auto dialer = std::make_shared<Dialer>(loop.context(), std::move(done));
+std::shared_ptr<void> dial(Loop& loop, const Address& address, bool express, Callback<std::unique_ptr<Stream>> done) {
+  auto dialer = std::make_shared<Dialer>(loop.context(), express, std::move(done));
   dialer->start(address, loop.names());
   return dialer;
 }
 
-std::uint16_t accept_on(const Address& address, Loops& loops, OnAccept on_accept) {
+std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, OnAccept on_accept) {
   constexpr int backlog = 65535;  // The kernel lowers it to net.core.somaxconn.
   const std::string what = "cannot listen on " + to_string(address);
   tcp::endpoint endpoint = resolve_now(address);
   const auto listening = std::make_shared<Descriptor>(open_socket(endpoint.protocol()));
   const int number = listening->get();
+  set_option(number, IPPROTO_TCP, TCP_SAVE_SYN, 1);
   auto size = static_cast<socklen_t>(endpoint.size());
   if (number < 0 || ::bind(number, endpoint.data(), size) != 0 || ::listen(number, backlog) != 0 ||
       ::getsockname(number, endpoint.data(), &size) != 0)
     fail_errno(what);
 
-  Loop& loop = *loops.next();
-  const auto listener = std::make_shared<Listener>(loop, loops, endpoint.protocol(), std::move(on_accept));
+  Loop& loop = *express.next();
+  const auto listener = std::make_shared<Listener>(loop, loops, express, endpoint.protocol(), std::move(on_accept));
   if (!loop.post([listener, listening] { listener->start(std::move(*listening)); }))
     fail(Errc::io, "{}: the network has stopped", what);
   return endpoint.port();

@@ -9,13 +9,14 @@ namespace cairn::net {
 
 /// Looks up the name in the background, and tries its addresses in turn. Call it on the loop's thread,
 /// where `done` runs later. Dropping the result, on that thread too, gives up without calling `done`.
-[[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address,
-                                         Callback<std::unique_ptr<Stream>> done);
+[[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address, bool express,
+ Callback<std::unique_ptr<Stream>> done);
 
 /// Runs on the thread of the loop to which the stream belongs.
 using OnAccept = std::function<void(const std::shared_ptr<Loop>&, std::unique_ptr<Stream>)>;
 
-/// Accepts connections and spreads them over the loops, until those stop. Returns the port. Throws IoError.
-std::uint16_t accept_on(const Address& address, Loops& loops, OnAccept on_accept);
+/// Accepts connections and spreads each kind over its loops, until those stop. Returns the port. Throws
+/// IoError.
+std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, OnAccept on_accept);
 
 }  // namespace cairn::net

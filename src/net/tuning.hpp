@@ -26,6 +26,8 @@ constexpr std::chrono::seconds keepalive = 15s;
 constexpr std::size_t records_per_key = 1 << 16;
 
 constexpr unsigned bulk_threads = 3;
+/// A server has one more thread for express connections, and another for each so many of its own.
+constexpr unsigned threads_per_express = 4;
 /// What a new socket may take in while its process waits for a core: a shard or two.
 constexpr std::size_t first_receive_bytes = 1 * MiB;
 

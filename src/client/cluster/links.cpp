@@ -20,7 +20,7 @@ std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   auto& link = channels_[{node, lane}];
   if (link) return link;
   const net::ChannelHooks hooks =
-      hooks_for(node, {.on_broken = [this, node](const Status&) { suspect(node); }});
+      hooks_for(node, {.on_broken = [this, node](const Status&) { suspect(node); }, .express = lane == Lane::small});
   link = lane == Lane::bulk_read ? network_.connect_for_bulk(address(node), hooks)
                                  : network_.connect(address(node), hooks);
   return link;
