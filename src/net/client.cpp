@@ -90,7 +90,8 @@ class ClientConnection final : public Connection {
 
   void abandon(std::uint64_t ticket, std::string_view why) {
     const auto call = calls_.find(ticket);
-    if (!withdraw(ticket) && call != calls_.end() && call->second.bulk_reply) send(Kind::withdraw, ticket, {});
+    if (!withdraw(ticket) && call != calls_.end() && call->second.bulk_reply)
+      send(Kind::withdraw, ticket, {});
     answer(ticket, link_->problem(Errc::unavailable, why));
   }
 
@@ -100,12 +101,13 @@ class ClientConnection final : public Connection {
  private:
   void start() {
     begin();
-    dialing_ = dial(*loop(), link_->address, link_->hooks.express, [this](Result<std::unique_ptr<Stream>> stream) {
-      const auto self = shared_from_this();
-      dialing_.reset();
-      if (!stream.ok()) return close(stream.failure());
-      attach(std::move(stream.value()));
-    });
+    dialing_ =
+        dial(*loop(), link_->address, link_->hooks.express, [this](Result<std::unique_ptr<Stream>> stream) {
+          const auto self = shared_from_this();
+          dialing_.reset();
+          if (!stream.ok()) return close(stream.failure());
+          attach(std::move(stream.value()));
+        });
   }
 
   void on_trusted(const Caller& server) override {

@@ -3,6 +3,7 @@
 #include "base/threads.hpp"
 #include "net/client.hpp"
 #include "net/server.hpp"
+#include "net/tcp.hpp"
 
 namespace cairn::net {
 
@@ -29,7 +30,8 @@ std::uint16_t Network::listen(const Address& address, ServerHooks hooks) {
   const std::lock_guard lock(impl_->mutex);
   if (impl_->stopped) fail(Errc::io, "cannot listen on {}: the network has stopped", to_string(address));
   if (!impl_->express) impl_->express.emplace(1 + impl_->loops.size() / tuning::threads_per_express);
-  return accept_on(address, impl_->loops, *impl_->express, make_server(impl_->identity, address.host, std::move(hooks)));
+  return accept_on(address, impl_->loops, *impl_->express,
+                   make_server(impl_->identity, address.host, std::move(hooks)));
 }
 
 std::shared_ptr<Channel> Network::connect(const Address& address, ChannelHooks hooks) {
@@ -45,6 +47,18 @@ std::shared_ptr<Channel> Network::connect_for_bulk(const Address& address, Chann
         [&] { impl_->receivers.emplace(std::min(spare, tuning::bulk_threads), impl_->backs_off()); });
   Loops& loops = impl_->receivers ? *impl_->receivers : impl_->loops;
   return make_channel(loops.next(), impl_->identity, address, std::move(hooks));
+}
+
+std::shared_ptr<Channel> Network::share_on_host(const std::string& name, Millis open_for, ServerHooks server,
+                                                ChannelHooks hooks) {
+  const auto derived = [&](const char* label) {
+    return hex_of(hmac_sha256(impl_->identity->credential.key, label + name));
+  };
+  const auto identity = std::make_shared<const Identity>(derived("cairn host secret "), Tls::off);
+  const Address address = on_this_host(derived("cairn host name "));
+  accept_on_host(address, impl_->loops, open_for,
+                 [&] { return make_server(identity, "localhost", std::move(server)); });
+  return make_channel(impl_->loops.next(), identity, address, std::move(hooks));
 }
 
 void Network::schedule(Millis delay, std::function<void()> work) {

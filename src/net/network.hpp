@@ -149,6 +149,10 @@ class Network {
   /// The same for large replies. One thread cannot receive and decrypt them as fast as another uses them, so
   /// the first such channel starts a few more, if there are cores for them.
   std::shared_ptr<Channel> connect_for_bulk(const Address& address, ChannelHooks hooks);
+  /// Connects to the process that serves `name` to those on this host that have the same credential. If there
+  /// is none, this one first becomes it, and takes new connections for `open_for`.
+  std::shared_ptr<Channel> share_on_host(const std::string& name, Millis open_for, ServerHooks server,
+                                         ChannelHooks hooks);
   /// Runs `work` on a network thread after `delay`, unless the network stops first. A client's timers keep to
   /// its ticks, and so may come up to 50 ms early.
   void schedule(Millis delay, std::function<void()> work);

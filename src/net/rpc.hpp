@@ -63,6 +63,20 @@ std::future<Result<ReplyOf<Request>>> start(Channel& channel, const Request& req
   return future;
 }
 
+/// Cancels a call when a stop is requested, for as long as this lives.
+class CancelOnStop {
+ public:
+  void arm(const std::stop_token& stop, const std::weak_ptr<Channel>& channel, std::uint64_t ticket) {
+    if (!stop.stop_possible()) return;
+    callback_.emplace(stop, [channel, ticket] {
+      if (const auto same = channel.lock()) same->cancel(ticket);
+    });
+  }
+
+ private:
+  std::optional<std::stop_callback<std::function<void()>>> callback_;
+};
+
 /// A received call, apart from its head.
 template <class Request>
 struct Call {
@@ -90,7 +104,8 @@ class Router {
               respond(Outgoing{Request::type, serial::encode(result.value()), {}, priority});
             }
           };
-          handler(std::move(request), {std::move(in.body), std::move(reply), peer->client(), peer->id(), std::move(in.withdrawn)});
+          handler(std::move(request), {std::move(in.body), std::move(reply), peer->client(), peer->id(),
+                                       std::move(in.withdrawn)});
         });
   }
 

@@ -6,6 +6,8 @@
 #include <netinet/ip.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <sys/un.h>
+#include <unistd.h>
 
 #include <boost/asio/io_context.hpp>
 #include <boost/asio/ip/tcp.hpp>
@@ -23,6 +25,9 @@ using boost::system::error_code;
 
 // Asio cannot ask for close-on-exec when it makes a socket, so sockets are made here and handed to it.
 constexpr int socket_flags = SOCK_CLOEXEC | SOCK_NONBLOCK;
+
+constexpr int backlog = 65535;  // The kernel lowers it to net.core.somaxconn.
+constexpr std::string_view on_host_prefix = "@cairn/";
 
 error_code last_error() { return {errno, boost::system::system_category()}; }
 
@@ -61,6 +66,17 @@ Descriptor open_socket(const tcp& protocol) {
   return opened;
 }
 
+/// `call` is bind or connect, neither of which waits.
+Descriptor open_on_host(const auto& call, const Address& address) {
+  sockaddr_un name{.sun_family = AF_UNIX};
+  const std::size_t length = address.host.copy(name.sun_path + 1, sizeof name.sun_path - 1, 1);
+  Descriptor opened(::socket(AF_UNIX, SOCK_STREAM | socket_flags, 0));
+  if (call(opened.get(), reinterpret_cast<const sockaddr*>(&name),
+           offsetof(sockaddr_un, sun_path) + 1 + length) != 0)
+    return {};
+  return opened;
+}
+
 /// Asio owns the descriptor afterwards, unless this fails.
 template <class Socket>
 error_code assign(Socket& socket, const tcp& protocol, Descriptor opened) {
@@ -72,9 +88,14 @@ error_code assign(Socket& socket, const tcp& protocol, Descriptor opened) {
 
 class TcpStream final : public Stream {
  public:
-  explicit TcpStream(tcp::socket socket) : socket_(std::move(socket)) {
+  /// Asio only waits for the socket, so it need not know that one is `on_host`.
+  TcpStream(tcp::socket socket, bool on_host) : socket_(std::move(socket)), on_host_(on_host) {
     constexpr int probes = 3;
     const int number = socket_.native_handle();
+    if (on_host) {
+      set_option(number, SOL_SOCKET, SO_SNDBUF, tuning::first_receive_bytes);
+      return;
+    }
     set_option(number, IPPROTO_TCP, TCP_NODELAY, 1);
     // A heartbeat that is lost twice must not wait twice as long.
     set_option(number, IPPROTO_TCP, TCP_THIN_LINEAR_TIMEOUTS, 1);
@@ -150,6 +171,7 @@ class TcpStream final : public Stream {
   std::uint64_t delivered() override { return facts().bytes_acked; }
 
   Ends ends() override {
+    if (on_host_) return processes();
     error_code gone;
     const tcp::endpoint own = unmapped(socket_.local_endpoint(gone));
     const tcp::endpoint other = unmapped(socket_.remote_endpoint(gone));
@@ -172,6 +194,15 @@ class TcpStream final : public Stream {
     std::uint32_t received_out_of_order;
   };
   static_assert(sizeof(tcp_info) == 104);
+
+  /// Proofs are tied to these, so a third process that has taken the name cannot pass them on.
+  Ends processes() {
+    ucred peer{};
+    socklen_t size = sizeof peer;
+    ::getsockopt(socket_.native_handle(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+    return {
+        {fmt::format("{}/{}", ::geteuid(), ::getpid())}, {fmt::format("{}/{}", peer.uid, peer.pid)}, true};
+  }
 
   Facts facts() {
     Facts info{};
@@ -196,6 +227,7 @@ class TcpStream final : public Stream {
   }
 
   tcp::socket socket_;
+  const bool on_host_;
   std::optional<timespec> arrived_;
   int low_water_mark_ = 1;
   bool more_follows_ = false;
@@ -208,6 +240,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
       : socket_(context), express_(express), done_(std::move(done)) {}
 
   void start(const Address& address, NameLookups& names) {
+    if (address.host.starts_with(on_host_prefix)) return start_on_host(address);
     error_code not_numeric;
     const auto numeric = asio::ip::make_address(address.host, not_numeric);
     if (!not_numeric) {
@@ -226,6 +259,20 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
   }
 
  private:
+  void start_on_host(const Address& address) {
+    asio::post(socket_.get_executor(), [weak = weak_from_this(), address] {
+      const auto self = weak.lock();
+      if (!self) return;
+      if (const error_code error = assign(self->socket_, tcp::v4(), open_on_host(::connect, address)))
+        return self->try_next(error);
+      self->succeed(true);
+    });
+  }
+
+  void succeed(bool on_host) {
+    done_(std::unique_ptr<Stream>(std::make_unique<TcpStream>(std::move(socket_), on_host)));
+  }
+
   void try_next(error_code previous) {
     if (untried_.empty()) return done_(failure(Errc::unavailable, "cannot connect: {}", previous.message()));
     const tcp::endpoint endpoint = untried_.front();
@@ -234,7 +281,7 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
       const auto self = weak.lock();
       if (!self) return;
       if (error) return self->try_next(error);
-      self->done_(std::unique_ptr<Stream>(std::make_unique<TcpStream>(std::move(self->socket_))));
+      self->succeed(false);
     };
     socket_ = tcp::socket(socket_.get_executor());
     if (const error_code error = assign(socket_, endpoint.protocol(), open_socket(endpoint.protocol())))
@@ -254,14 +301,26 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
 
 class Listener final : public Resident, public std::enable_shared_from_this<Listener> {
  public:
-  Listener(Loop& loop, Loops& loops, Loops& express, const tcp& protocol, OnAccept on_accept)
-      : loop_(loop), loops_(loops), express_(express), protocol_(protocol), on_accept_(std::move(on_accept)) {}
+  Listener(Loop& loop, Loops& loops, Loops& express, const tcp& protocol, bool on_host, OnAccept on_accept)
+      : loop_(loop),
+        loops_(loops),
+        express_(express),
+        protocol_(protocol),
+        on_host_(on_host),
+        on_accept_(std::move(on_accept)) {}
 
   void start(Descriptor listening) {
     require(!assign(acceptor_.emplace(loop_.context()), protocol_, std::move(listening)),
             "epoll takes a listening socket");
     loop_.adopt(shared_from_this());
     accept();
+  }
+
+  void close_after(Millis time) {
+    loop_.schedule(time, [self = shared_from_this()] {
+      self->stop();
+      self->loop_.release(*self);
+    });
   }
 
   void stop() override { acceptor_.reset(); }
@@ -291,10 +350,10 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
     const bool express = is_express(accepted->get());
     if (express) mark_express(accepted->get());
     const auto& target = (express ? express_ : loops_).next();
-    target->post([target, accepted, protocol = protocol_, on_accept = on_accept_] {
+    target->post([target, accepted, protocol = protocol_, on_host = on_host_, on_accept = on_accept_] {
       tcp::socket socket(target->context());
       if (!assign(socket, protocol, std::move(*accepted)))
-        on_accept(target, std::make_unique<TcpStream>(std::move(socket)));
+        on_accept(target, std::make_unique<TcpStream>(std::move(socket), on_host));
     });
   }
 
@@ -302,6 +361,7 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
   Loops& loops_;
   Loops& express_;
   tcp protocol_;
+  bool on_host_;
   OnAccept on_accept_;
   std::optional<tcp::acceptor> acceptor_;
 };
@@ -314,14 +374,14 @@ tcp::endpoint resolve_now(const Address& address) {
 
 }  // namespace
 
-std::shared_ptr<void> dial(Loop& loop, const Address& address, bool express, Callback<std::unique_ptr<Stream>> done) {
+std::shared_ptr<void> dial(Loop& loop, const Address& address, bool express,
+                           Callback<std::unique_ptr<Stream>> done) {
   auto dialer = std::make_shared<Dialer>(loop.context(), express, std::move(done));
   dialer->start(address, loop.names());
   return dialer;
 }
 
 std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, OnAccept on_accept) {
-  constexpr int backlog = 65535;  // The kernel lowers it to net.core.somaxconn.
   const std::string what = "cannot listen on " + to_string(address);
   tcp::endpoint endpoint = resolve_now(address);
   const auto listening = std::make_shared<Descriptor>(open_socket(endpoint.protocol()));
@@ -333,10 +393,25 @@ std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, On
     fail_errno(what);
 
   Loop& loop = *express.next();
-  const auto listener = std::make_shared<Listener>(loop, loops, express, endpoint.protocol(), std::move(on_accept));
+  const auto listener =
+      std::make_shared<Listener>(loop, loops, express, endpoint.protocol(), false, std::move(on_accept));
   if (!loop.post([listener, listening] { listener->start(std::move(*listening)); }))
     fail(Errc::io, "{}: the network has stopped", what);
   return endpoint.port();
+}
+
+Address on_this_host(const std::string& name) { return {std::string(on_host_prefix) + name}; }
+
+void accept_on_host(const Address& address, Loops& loops, Millis time,
+                    const std::function<OnAccept()>& make_server) {
+  const auto listening = std::make_shared<Descriptor>(open_on_host(::bind, address));
+  if (!*listening || ::listen(listening->get(), backlog) != 0) return;
+  Loop& loop = *loops.next();
+  const auto listener = std::make_shared<Listener>(loop, loops, loops, tcp::v4(), true, make_server());
+  loop.post([=] {
+    listener->start(std::move(*listening));
+    listener->close_after(time);
+  });
 }
 
 }  // namespace cairn::net

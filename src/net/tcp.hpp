@@ -1,4 +1,4 @@
-// Streams over TCP. Every socket is close-on-exec from its creation.
+// Streams over TCP, or within a host. Every socket is close-on-exec from its creation.
 #pragma once
 
 #include "base/config.hpp"
@@ -10,7 +10,7 @@ namespace cairn::net {
 /// Looks up the name in the background, and tries its addresses in turn. Call it on the loop's thread,
 /// where `done` runs later. Dropping the result, on that thread too, gives up without calling `done`.
 [[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address, bool express,
- Callback<std::unique_ptr<Stream>> done);
+                                         Callback<std::unique_ptr<Stream>> done);
 
 /// Runs on the thread of the loop to which the stream belongs.
 using OnAccept = std::function<void(const std::shared_ptr<Loop>&, std::unique_ptr<Stream>)>;
@@ -18,5 +18,11 @@ using OnAccept = std::function<void(const std::shared_ptr<Loop>&, std::unique_pt
 /// Accepts connections and spreads each kind over its loops, until those stop. Returns the port. Throws
 /// IoError.
 std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, OnAccept on_accept);
+
+/// An abstract socket, which no network carries and the kernel frees with its process. `dial` takes it too.
+Address on_this_host(const std::string& name);
+/// Accepts connections at such an address for a time. If it is taken, this does nothing, and makes no server.
+void accept_on_host(const Address& address, Loops& loops, Millis time,
+                    const std::function<OnAccept()>& make_server);
 
 }  // namespace cairn::net

@@ -19,8 +19,10 @@ std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   const std::lock_guard lock(mutex_);
   auto& link = channels_[{node, lane}];
   if (link) return link;
-  const net::ChannelHooks hooks =
-      hooks_for(node, {.on_broken = [this, node](const Status&) { suspect(node); }, .express = lane == Lane::small});
+  // The first is its contact, so asking that one for news costs no handshake.
+  if (lane == Lane::small && channels_.size() == 1) informant_ = node;
+  const net::ChannelHooks hooks = hooks_for(
+      node, {.on_broken = [this, node](const Status&) { suspect(node); }, .express = lane == Lane::small});
   link = lane == Lane::bulk_read ? network_.connect_for_bulk(address(node), hooks)
                                  : network_.connect(address(node), hooks);
   return link;

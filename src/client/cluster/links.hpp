@@ -27,7 +27,6 @@ constexpr Millis idle_inquiry = 2s;
 struct Wait {
   Millis timeout = std::chrono::hours(1);
   Millis silence = silence_grace;
-  std::stop_token stop;  ///< Cancels the call.
 };
 
 /// What is known of the way to a node.
@@ -60,12 +59,12 @@ class Links {
   const NodeCheck& node_check() const { return *node_check_; }
 
   /// Fails with Unavailable once the node has been silent for `wait.silence`, or for longer in a bulk read
-  /// on a link that seems full.
+  /// on a link that seems full. `stop` cancels it.
   template <class Request>
   void call(NodeId node, Lane lane, const Request& request, Wait wait, Callback<net::ReplyOf<Request>> done,
-            std::vector<Buffer> body = {}, Buffer reply_place = {}) {
+            std::vector<Buffer> body = {}, Buffer reply_place = {}, const std::stop_token& stop = {}) {
     const auto link = channel(node, lane);
-    const auto pending = std::make_shared<Cancel>();
+    const auto pending = std::make_shared<net::CancelOnStop>();
     const auto bulk_since = lane == Lane::bulk_read && std::is_same_v<net::ReplyOf<Request>, Buffer>
                                 ? std::optional(bulk_replies_.began(node))
                                 : std::nullopt;
@@ -76,20 +75,19 @@ class Links {
           done(std::move(result));
         },
         std::move(body), std::move(reply_place));
-    pending->emplace(wait.stop, [weak = std::weak_ptr(link), ticket] {
-      if (const auto same = weak.lock()) same->cancel(ticket);
-    });
+    pending->arm(stop, link, ticket);
     watch(node, link, ticket, pending, wait.silence, bulk_since);
   }
 
   template <class Request>
   std::future<Result<net::ReplyOf<Request>>> start(NodeId node, Lane lane, const Request& request,
                                                    Wait wait = {}, std::vector<Buffer> body = {},
-                                                   Buffer reply_place = {}) {
+                                                   Buffer reply_place = {},
+                                                   const std::stop_token& stop = {}) {
     auto promise = std::make_shared<std::promise<Result<net::ReplyOf<Request>>>>();
     call(
         node, lane, request, wait, [promise](auto result) { promise->set_value(std::move(result)); },
-        std::move(body), std::move(reply_place));
+        std::move(body), std::move(reply_place), stop);
     return promise->get_future();
   }
 
@@ -108,7 +106,7 @@ class Links {
             end_turn();
             promise->set_value(std::move(result));
           },
-          {}, reply_place);
+          {}, reply_place, stop);
     });
     poll_inflow();
     return promise->get_future();
@@ -116,7 +114,7 @@ class Links {
   /// A node's server shares it, so that checkpoints pass its drain and repair.
   const std::shared_ptr<net::Window>& inflow() const { return inflow_; }
 
-  const ReplyTimes& bulk_replies() const { return bulk_replies_; }
+  ReplyTimes& bulk_replies() { return bulk_replies_; }
 
   /// Sends the request to every node at once, and returns the results by node. A retired one gives NotFound.
   template <class Request>
@@ -153,9 +151,6 @@ class Links {
   NodeId any_node() const;
 
  private:
-  /// Lives until its call has ended.
-  using Cancel = std::optional<std::stop_callback<std::function<void()>>>;
-
   net::ChannelHooks hooks_for(NodeId node, net::ChannelHooks hooks);
   bool heeds_refusal(NodeId node, const Status& why);
   /// These need the lock.

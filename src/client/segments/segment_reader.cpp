@@ -73,9 +73,23 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
   } else if (evicted(range.segment.id.pack.txn)) {
     start_archived(pending);
   } else {
-    pending.from_buffer.emplace(session_.links, range, FetchOptions{mode.priority, false, may_redirect});
+    pending.from_buffer.emplace(
+        session_.links, range,
+        FetchOptions{.priority = mode.priority,
+                     .may_redirect = may_redirect,
+                     .proxy = mode.priority == Priority::checkpoint ? proxy() : nullptr});
   }
   return pending;
+}
+
+void SegmentReader::share_connections() {
+  const std::lock_guard lock(mutex_);
+  if (!proxy_ && !session_.archive) proxy_ = std::make_shared<HostProxy>(session_.links, version_);
+}
+
+std::shared_ptr<HostProxy> SegmentReader::proxy() {
+  const std::lock_guard lock(mutex_);
+  return proxy_ && proxy_->usable() ? proxy_ : nullptr;
 }
 
 void SegmentReader::start_archived(Pending& pending) {

@@ -42,6 +42,8 @@ class SegmentReader {
   }
   /// Names the version that is being read, so that a failure speaks of it and not of its base.
   void set_version(TxnId txn) { version_ = txn; }
+  /// From now on, bulk reads first try the connections of another of this host's ranks.
+  void share_connections();
   /// `range` is whole frames.
   Pending start(const format::FrameRef& range, const ReadMode& mode);
   /// Throws Unavailable, Lost or Corrupt.
@@ -65,6 +67,8 @@ class SegmentReader {
   Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
   void start_archived(Pending& pending);
   void start_archived(Pending& pending, NodeId owner);
+  /// Null unless there is one that works.
+  std::shared_ptr<HostProxy> proxy();
   void start_shared(Pending& pending);
   /// Asks another node instead of the one that has been asked, if that one lags and the other does not.
   void leave_laggard(Pending& pending);
@@ -78,6 +82,7 @@ class SegmentReader {
   const Patience patience_;
   TxnId version_ = TxnId::none;
   std::mutex mutex_;
+  std::shared_ptr<HostProxy> proxy_;
   std::set<TxnId> evicted_;  ///< For their segments, the archive's owners are asked first.
 };
 

@@ -101,8 +101,8 @@ bool ShardFetch::plan() {
 void ShardFetch::ask(std::uint32_t index, Span span) {
   Shard& shard = shards_[index];
   // A reply that was given up may still be arriving in its place, so no place is used twice.
-  const bool placed = !options_.verify && !whole_.empty() && !shard.ever_asked &&
-                      shard.wanted.covers(span) && !shard.wanted.empty();
+  const bool placed = !options_.verify && !whole_.empty() && !shard.ever_asked && shard.wanted.covers(span) &&
+                      !shard.wanted.empty();
   const std::uint32_t start = index * range_.segment.shard_bytes() + span.begin - range_.offset;
   Request earlier = std::exchange<Request>(shard, {span, shard.holder});
   if (straggler_ && !shard.before_race && !earlier.asked.covers(span)) shard.before_race = std::move(earlier);
@@ -112,11 +112,13 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
       range_.segment.shard(index), span.begin,     span.end - span.begin, options_.priority, options_.verify,
       options_.may_redirect,       options_.verify};
   const NodeId node = map_->holders(range_.segment, index)[shard.holder];
-  const Wait wait{.silence = options_.silence, .stop = shard.call->get_token()};
+  const Wait wait{.silence = options_.silence};
+  const std::stop_token stop = shard.call->get_token();
   const Buffer place = placed ? whole_.slice(start, request.length) : Buffer();
-  shard.reply = options_.priority == Priority::background
-                    ? links_.pull(node, request, request.length, wait, place)
-                    : links_.start(node, lane_for(options_.priority), request, wait, {}, place);
+  shard.reply = options_.proxy ? options_.proxy->start(node, request, place, stop)
+                : options_.priority == Priority::background
+                    ? links_.pull(node, request, request.length, wait, place, stop)
+                    : links_.start(node, lane_for(options_.priority), request, wait, {}, place, stop);
 }
 
 NodeId ShardFetch::holder_of(const Shard& shard) const {

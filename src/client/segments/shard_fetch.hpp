@@ -1,8 +1,7 @@
 // One try at reading a range of a segment from the buffer, with parity standing in for what is missing.
 #pragma once
 
-#include "client/cluster/links.hpp"
-#include "client/cluster/protocol.hpp"
+#include "client/cluster/host_proxy.hpp"
 
 namespace cairn::client {
 
@@ -13,6 +12,7 @@ struct FetchOptions {
   bool verify = false;
   bool may_redirect = false;
   Millis silence = silence_grace;
+  std::shared_ptr<HostProxy> proxy;  ///< If set, the requests go through it.
 };
 
 constexpr Lane lane_for(Priority priority) {
@@ -104,9 +104,9 @@ class ShardFetch {
   Buffer whole_;  ///< If the range lies in several shards, their replies arrive here, side by side.
   commit::MapStamp steered_by_;
   bool redirected_ = false;
-  bool last_resort_ = false;  ///< It needs the slow nodes too.
+  bool last_resort_ = false;              ///< It needs the slow nodes too.
   std::optional<std::size_t> straggler_;  ///< The shard that races those that would stand in for it.
-  bool hedged_ = false;       ///< Only one straggler is read around, so a busy cluster is not read twice.
+  bool hedged_ = false;  ///< Only one straggler is read around, so a busy cluster is not read twice.
 };
 
 }  // namespace cairn::client

@@ -17,7 +17,8 @@ class ShardService {
 
   /// Reads from the disk once the memory for the reply is free.
   void read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
-            Priority priority, Callback<Buffer> done, Owner client = Owner::none, const std::stop_token& withdrawn = {});
+            Priority priority, Callback<Buffer> done, Owner client = Owner::none,
+            const std::stop_token& withdrawn = {});
   bool short_of_memory() const { return small_reads_.contended() || bulk_reads_.contended(); }
   /// Waits for the reads under way, whose callbacks may refer to other duties. No new one may come.
   void stop();

@@ -1,0 +1,32 @@
+// A rank that restarts a few megabytes wants one shard from each of dozens of nodes, and a handshake costs a
+// node as much as that shard. So where ranks far outnumber their cores, one of them reads for the rest.
+//
+// It serves only processes with its own credential, and only their first tries. They check every byte, and
+// after any failure ask the nodes themselves. See journal/restart-at-scale.md.
+#pragma once
+
+#include "client/cluster/links.hpp"
+#include "client/cluster/protocol.hpp"
+
+namespace cairn::client {
+
+/// Safe on many threads.
+class HostProxy {
+ public:
+  /// Reaches the proxy of those who read this version on the same cores. If there is none, this process
+  /// becomes it, and stays so after this object has gone.
+  HostProxy(Links& links, TxnId version);
+
+  /// False for good once the proxy has ended, or has been silent for seconds.
+  bool usable() const { return !*broken_; }
+  /// Like Links::start on the lane for bulk reads.
+  std::future<Result<Buffer>> start(NodeId node, const protocol::ReadShard& request, Buffer reply_place,
+                                    const std::stop_token& stop);
+
+ private:
+  Links& links_;
+  const std::shared_ptr<std::atomic<bool>> broken_ = std::make_shared<std::atomic<bool>>();
+  std::shared_ptr<net::Channel> channel_;
+};
+
+}  // namespace cairn::client
