@@ -10,3 +10,8 @@ One machine, with 256 ranks and 16 nodes on eight cores, shows none of this: it 
 1. What do nodes send each other in a restart: trials of links, the drain or repair?
 2. How long are the meeting, the lookups and the reads, and how much is read twice?
 3. Where does a cell read wait during a checkpoint: in the network, a node's threads or its disk?
+
+A second run of that size is to answer what one machine cannot, since a packet costs little there:
+
+4. What do a host's proxy, the race and the express threads each gain?
+5. Does a window of 128 MB lengthen the stall or a cell read, beside one of 4 or 12?
