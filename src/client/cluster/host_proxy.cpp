@@ -1,5 +1,7 @@
 #include "client/cluster/host_proxy.hpp"
 
+#include <unistd.h>
+
 #include "base/budget.hpp"
 
 namespace cairn::client {
@@ -11,11 +13,15 @@ constexpr std::size_t proxied_bytes = 32 * MiB;
 /// A restart's ranks have all had their turns by then. A later job finds a proxy of its own.
 constexpr Millis proxy_open_for = 30s;
 
+/// It has one thread, and does about half of the work for each byte.
+constexpr unsigned cores_per_proxy = 2;
+
 struct ReadByProxy {
   static constexpr std::uint16_t type = 1;
   using Reply = Buffer;
   NodeId node = 0;
   protocol::ReadShard read;
+  Millis silence{0};
 };
 
 class ProxyService : public std::enable_shared_from_this<ProxyService> {
@@ -44,7 +50,7 @@ class ProxyService : public std::enable_shared_from_this<ProxyService> {
     if (request.node >= links_.size() || links_.reach(request.node) != Reach::open)
       return call.reply(failure(Errc::unavailable, "node {} cannot be reached", request.node));
     links_.call(
-        request.node, Lane::bulk_read, request.read, {},
+        request.node, Lane::bulk_read, request.read, {.silence = request.silence},
         [turn, memory, reply = call.reply](Result<Buffer> bytes) {
           bytes.ok() ? reply(bytes.value().holding(memory)) : reply(bytes.failure());
         },
@@ -63,12 +69,13 @@ HostProxy::HostProxy(Links& links, TxnId version) : links_(links) {
   net::Router router;
   router.on_call<ReadByProxy>(std::bind_front(&ProxyService::serve, std::make_shared<ProxyService>(links)));
   channel_ = links.network().share_on_host(
-      fmt::format("{:x}/{:x}", static_cast<std::uint64_t>(version), hash_of_usable_cores()), proxy_open_for,
-      {.on_message = std::bind_front(&net::Router::route, router)},
+      fmt::format("{:x}/{:x}/{}", static_cast<std::uint64_t>(version), hash_of_usable_cores(),
+                  mix(::getpid()) % divide_up(usable_cores(), cores_per_proxy)),
+      proxy_open_for, {.on_message = std::bind_front(&net::Router::route, router)},
       {.on_broken = [broken = broken_](const Status&) { *broken = true; }});
 }
 
-std::future<Result<Buffer>> HostProxy::start(NodeId node, const protocol::ReadShard& request,
+std::future<Result<Buffer>> HostProxy::start(NodeId node, const protocol::ReadShard& request, Wait wait,
                                              Buffer reply_place, const std::stop_token& stop) {
   const auto promise = std::make_shared<std::promise<Result<Buffer>>>();
   auto reply = promise->get_future();
@@ -78,9 +85,9 @@ std::future<Result<Buffer>> HostProxy::start(NodeId node, const protocol::ReadSh
     times.ended(node, asked, bytes.ok());
     promise->set_value(std::move(bytes));
   };
-  cancel->arm(
-      stop, channel_,
-      net::call(*channel_, ReadByProxy{node, request}, Wait{}.timeout, done, {}, std::move(reply_place)));
+  cancel->arm(stop, channel_,
+              net::call(*channel_, ReadByProxy{node, request, wait.silence}, wait.timeout, done, {},
+                        std::move(reply_place)));
   return reply;
 }
 

@@ -20,8 +20,8 @@ class HostProxy {
   /// False for good once the proxy has ended, or has been silent for seconds.
   bool usable() const { return !*broken_; }
   /// Like Links::start on the lane for bulk reads.
-  std::future<Result<Buffer>> start(NodeId node, const protocol::ReadShard& request, Buffer reply_place,
-                                    const std::stop_token& stop);
+  std::future<Result<Buffer>> start(NodeId node, const protocol::ReadShard& request, Wait wait,
+                                    Buffer reply_place, const std::stop_token& stop);
 
  private:
   Links& links_;

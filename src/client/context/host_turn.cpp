@@ -47,12 +47,13 @@ HostTurn::HostTurn(net::Network& network, Work work, TxnId version, const std::f
   const std::string line = fmt::format("cairn/{}/{:x}/{:x}", static_cast<int>(work),
                                        static_cast<std::uint64_t>(version), hash_of_usable_cores());
   const unsigned places = at_once(work);
+  const unsigned crowd = at_once(Work::packing);
   const Instant last = after(longest_line);
   for (Instant limit = after(2 * longest); Clock::now() < limit;) {
     Descriptor socket = local_socket();
-    const unsigned first = random_u64() % places;
-    for (unsigned tried = 0; tried < places; ++tried) {
-      if (!with_name(::bind, socket, line, (first + tried) % places)) {
+    for (unsigned place = 0; place < places; ++place) {
+      crowded_ |= place >= crowd;
+      if (!with_name(::bind, socket, line, place)) {
         if (errno == EADDRINUSE) continue;
         return;
       }
@@ -65,7 +66,7 @@ HostTurn::HostTurn(net::Network& network, Work work, TxnId version, const std::f
     }
     had_to_wait_ = true;
     waiting();
-    if (!with_name(::connect, socket, line, first)) {
+    if (!with_name(::connect, socket, line, random_u64() % places)) {
       std::this_thread::sleep_for(1ms);  // Its holder has just come or gone.
       continue;
     }

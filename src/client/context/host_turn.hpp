@@ -28,6 +28,8 @@ class HostTurn {
   /// A program may compute, or wait for other ranks, between its puts.
   void end_when_idle(net::Network& network, std::jthread& thread);
   bool had_to_wait() const { return had_to_wait_; }
+  /// Whether more than two for each core were at work as it came.
+  bool crowded() const { return crowded_; }
   /// False if it went on without a turn.
   bool granted() const { return held_ != nullptr; }
 
@@ -35,6 +37,7 @@ class HostTurn {
   /// Once set, only a network thread looks inside.
   std::shared_ptr<std::optional<UnsharedDescriptor>> held_;
   bool had_to_wait_ = false;
+  bool crowded_ = false;
 };
 
 }  // namespace cairn::client

@@ -11,6 +11,9 @@ namespace {
 
 using Sharing = ReadMode::Sharing;
 
+/// Beyond this, the proxy's copies cost more than the handshakes that it saves.
+constexpr std::size_t most_bytes_by_proxy = 64 * MiB;
+
 // An empty buffer is a redirect, and passes.
 Result<Buffer> checked(Result<Buffer> read, const format::FrameRef& range) {
   if (!read.ok() || read.value().empty()) return read;
@@ -77,7 +80,7 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
         session_.links, range,
         FetchOptions{.priority = mode.priority,
                      .may_redirect = may_redirect,
-                     .proxy = mode.priority == Priority::checkpoint ? proxy() : nullptr});
+                     .proxy = mode.priority == Priority::checkpoint ? proxy_for(range.length) : nullptr});
   }
   return pending;
 }
@@ -87,9 +90,10 @@ void SegmentReader::share_connections() {
   if (!proxy_ && !session_.archive) proxy_ = std::make_shared<HostProxy>(session_.links, version_);
 }
 
-std::shared_ptr<HostProxy> SegmentReader::proxy() {
+std::shared_ptr<HostProxy> SegmentReader::proxy_for(std::size_t bytes) {
   const std::lock_guard lock(mutex_);
-  return proxy_ && proxy_->usable() ? proxy_ : nullptr;
+  bulk_bytes_ += bytes;
+  return proxy_ && proxy_->usable() && bulk_bytes_ <= most_bytes_by_proxy ? proxy_ : nullptr;
 }
 
 void SegmentReader::start_archived(Pending& pending) {

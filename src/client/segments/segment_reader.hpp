@@ -67,8 +67,8 @@ class SegmentReader {
   Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
   void start_archived(Pending& pending);
   void start_archived(Pending& pending, NodeId owner);
-  /// Null unless there is one that works.
-  std::shared_ptr<HostProxy> proxy();
+  /// Null unless there is one that works, and this reader is still a small one.
+  std::shared_ptr<HostProxy> proxy_for(std::size_t bytes);
   void start_shared(Pending& pending);
   /// Asks another node instead of the one that has been asked, if that one lags and the other does not.
   void leave_laggard(Pending& pending);
@@ -83,6 +83,7 @@ class SegmentReader {
   TxnId version_ = TxnId::none;
   std::mutex mutex_;
   std::shared_ptr<HostProxy> proxy_;
+  std::size_t bulk_bytes_ = 0;
   std::set<TxnId> evicted_;  ///< For their segments, the archive's owners are asked first.
 };
 

@@ -115,7 +115,7 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
   const Wait wait{.silence = options_.silence};
   const std::stop_token stop = shard.call->get_token();
   const Buffer place = placed ? whole_.slice(start, request.length) : Buffer();
-  shard.reply = options_.proxy ? options_.proxy->start(node, request, place, stop)
+  shard.reply = options_.proxy ? options_.proxy->start(node, request, wait, place, stop)
                 : options_.priority == Priority::background
                     ? links_.pull(node, request, request.length, wait, place, stop)
                     : links_.start(node, lane_for(options_.priority), request, wait, {}, place, stop);

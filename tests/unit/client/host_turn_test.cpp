@@ -42,6 +42,11 @@ TEST_P(HostTurns, OneMoreGetsTheTurnThatEnds) {
   EXPECT_THROW(HostTurn(paused_, GetParam(), version_, give_up), Unavailable);
 }
 
+TEST_P(HostTurns, TheThirdOnACoreIsInACrowd) {
+  const auto turns = take_all(paused_);
+  for (std::size_t place = 0; place < turns.size(); ++place) EXPECT_EQ(turns[place].crowded(), place >= 2);
+}
+
 TEST_P(HostTurns, AnotherVersionHasItsOwn) {
   const auto turns = take_all(paused_);
   EXPECT_FALSE(HostTurn(paused_, GetParam(), TxnId{random_u64()}, [] {}).had_to_wait());

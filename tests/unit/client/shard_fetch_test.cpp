@@ -33,16 +33,18 @@ class Fetch : public testing::Test {
   ~Fetch() override { network.stop(); }
 
   std::vector<Address> listen() {
-    std::vector<Address> addresses;
+    std::vector<Address> listening;
     for (NodeId node = 0; node <= spare; ++node) {
       net::Router router;
-      router.on_call<protocol::ReadShard>(
-          [this, node](const auto& request, auto call) { serve(node, request, std::move(call.reply)); });
+      router.on_call<protocol::ReadShard>([this, node](const auto& request, auto call) {
+        if (replies[node] == Reply::none) held[node].put(call);
+        serve(node, request, std::move(call.reply));
+      });
       const net::ServerHooks hooks{.on_message = std::bind_front(&net::Router::route, router),
                                    .admit = [this, node](CredentialId) { ++connections[node]; }};
-      addresses.push_back(net::test::loopback(network.listen(net::test::loopback(0), hooks)));
+      listening.push_back(net::test::loopback(network.listen(net::test::loopback(0), hooks)));
     }
-    return addresses;
+    return listening;
   }
 
   void serve(NodeId node, const protocol::ReadShard& request, Callback<Buffer> reply) {
@@ -67,7 +69,7 @@ class Fetch : public testing::Test {
       case Reply::redirect:
         return reply(Buffer());
       case Reply::none:
-        return unanswered.put(std::move(reply));
+        return;
     }
   }
 
@@ -78,7 +80,9 @@ class Fetch : public testing::Test {
   }
 
   ShardFetch start(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
-    return {links, {segment, offset, size}, {.priority = priority, .silence = net::test::long_wait}};
+    return {links,
+            {segment, offset, size},
+            {.priority = priority, .silence = net::test::long_wait, .proxy = proxy}};
   }
   bool reads(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
     return text_of(start(offset, size, priority).finish().value()) == text_of(whole.slice(offset, size));
@@ -103,10 +107,12 @@ class Fetch : public testing::Test {
   std::array<std::atomic<Reply>, spare + 1> replies{};
   std::array<std::atomic<std::uint32_t>, spare + 1> asked_bytes{};
   std::array<std::atomic<int>, spare + 1> connections{};
-  net::test::Mailbox<Callback<Buffer>> unanswered;
+  std::array<net::test::Mailbox<net::Call<protocol::ReadShard>>, spare + 1> held;
   commit::ClusterMap map{.nodes = std::vector<commit::NodeView>(spare + 1, {.up = true})};
   net::Network network{net::test::secret, 2};
-  Links links{network, listen()};
+  const std::vector<Address> addresses = listen();
+  Links links{network, addresses};
+  std::shared_ptr<HostProxy> proxy;
 };
 
 TEST_F(Fetch, OnlyTheWantedBytesAreAskedFor) {
@@ -196,6 +202,41 @@ TEST_F(Fetch, ALiveNodeThatNeverAnswersIsReadAround) {
   EXPECT_TRUE(reads(shard_bytes + 5, 100, Priority::small_read));
 }
 
+TEST_F(Fetch, AStragglerThatBeatsItsStandInIsUsed) {
+  replies[1] = replies[4] = replies[5] = Reply::none;
+  ShardFetch fetch = start(shard_bytes - 10, 2 * shard_bytes);
+  const auto straggler = held[1].take();
+  auto read = std::async(std::launch::async, [&] { return fetch.finish(); });
+  const std::stop_token stand_in = held[4].take().withdrawn;
+  straggler.reply(Buffer::copy_of(shards[1]));
+  EXPECT_TRUE(text_of(read.get().value()) == text_of(whole.slice(shard_bytes - 10, 2 * shard_bytes)));
+  EXPECT_TRUE(net::test::eventually([&] { return stand_in.stop_requested(); }));
+  EXPECT_EQ(take_asked_bytes()[1], shard_bytes);
+}
+
+TEST_F(Fetch, AStragglerThatLosesIsWithdrawn) {
+  replies[1] = Reply::none;
+  ShardFetch fetch = start(0, length);
+  const std::stop_token call = held[1].take().withdrawn;
+  EXPECT_TRUE(text_of(fetch.finish().value()) == text_of(whole));
+  EXPECT_TRUE(net::test::eventually([&] { return call.stop_requested(); }));
+}
+
+TEST_F(Fetch, AProxysConnectionsServeItsHostUntilItEnds) {
+  const TxnId version{random_u64()};
+  net::Network first_network{net::test::secret, 1};
+  Links first_links{first_network, addresses};
+  proxy = std::make_shared<HostProxy>(first_links, version);
+  EXPECT_TRUE(reads(0, length));
+  proxy = std::make_shared<HostProxy>(links, version);
+  replies[2] = Reply::missing;
+  EXPECT_TRUE(reads(7, length - 9));
+  EXPECT_THAT(std::vector<int>(connections.begin(), connections.end()), testing::Each(testing::Le(1)));
+  first_network.stop();
+  EXPECT_EQ(start(0, length).finish().code(), Errc::unavailable);
+  EXPECT_TRUE(net::test::eventually([&] { return !proxy->usable(); }));
+}
+
 TEST_F(Fetch, ANodeThoughtToBeDownIsALastResort) {
   map.nodes[0].up = false;
   publish();
@@ -228,7 +269,7 @@ TEST_F(Fetch, BackgroundReadsPassANodeThatNeverAnswersAndEndWithTheNetwork) {
   std::deque<ShardFetch> fetches;
   for (std::size_t i = 0; i < count; ++i) fetches.push_back(start(0, shard_bytes, Priority::background));
   const std::size_t one_window = divide_up(links.inflow()->size(), shard_bytes);
-  EXPECT_TRUE(net::test::eventually([&] { return unanswered.size() > one_window; }));
+  EXPECT_TRUE(net::test::eventually([&] { return held[0].size() > one_window; }));
   network.stop();
   for (ShardFetch& fetch : fetches) EXPECT_EQ(fetch.finish().code(), Errc::unavailable);
 }

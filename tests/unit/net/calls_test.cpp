@@ -1,4 +1,5 @@
 // Calls and notices between two healthy ends.
+#include "base/gauge.hpp"
 #include "net/rpc.hpp"
 #include "net/tuning.hpp"
 #include "unit/net/support.hpp"
@@ -42,6 +43,53 @@ TEST_F(Calls, ManyThreadsShareChannelsAndASmallBudget) {
       for (auto& [body, call] : calls) EXPECT_TRUE(text_of(call.result.get().value().body) == text_of(body));
     });
   }
+}
+
+TEST_F(Calls, AWithdrawnBulkReplyIsNotSent) {
+  auto call = start_call(*channel, {.type = keep, .priority = Priority::checkpoint});
+  const Kept served = kept.take();
+  EXPECT_FALSE(served.message.withdrawn.stop_requested());
+  channel->cancel(call.ticket);
+  expect_failure(call.result.get(), Errc::unavailable, "cancelled");
+  ASSERT_TRUE(eventually([&] { return served.message.withdrawn.stop_requested(); }));
+  const std::uint64_t received = Gauge::of(Way::link_in).read().bytes;
+  served.respond(Outgoing{keep, "", {random_bytes(MiB)}, Priority::checkpoint});
+  // The first may overtake a reply that waits for its turn.
+  expect_serving();
+  expect_serving();
+  EXPECT_EQ(Gauge::of(Way::link_in).read().bytes, received);
+}
+
+TEST_F(Calls, AnExpressCallPassesThreadsThatAreBusy) {
+  std::promise<void> release;
+  Mailbox<Done> busy;
+  const auto block = [&busy, released = release.get_future().share()] {
+    busy.put({});
+    released.wait();
+  };
+  for (int thread = 0; thread < 2; ++thread) server.schedule(0ms, block);
+  for (int thread = 0; thread < 2; ++thread) busy.take();
+  const auto express = client.connect(address, {.waits_forever = true, .express = true});
+  EXPECT_EQ(ask(*express, {echo, "a cell"}).code(), Errc::ok);
+  release.set_value();
+}
+
+TEST_F(Calls, AHostsServiceIsTheFirstProcessWithTheSameCredential) {
+  const std::string name = random_token(8);
+  const auto served_by = [&](Network& network, const std::string& own) {
+    const auto answer = [own](const auto&, const Incoming&, const Respond& respond) {
+      respond(Outgoing{echo, own});
+    };
+    return ask(*network.share_on_host(name, 10 * long_wait, {answer}, {.waits_forever = true}), {echo})
+        .value()
+        .head;
+  };
+  Network other(issue_credential(secret, CredentialId::owner), 1);
+  EXPECT_EQ(served_by(server, "first"), "first");
+  EXPECT_EQ(served_by(client, "second"), "first");
+  EXPECT_EQ(served_by(other, "other"), "other");
+  server.stop();
+  EXPECT_EQ(served_by(client, "second"), "second");
 }
 
 TEST_F(Calls, MessagesArriveInOrderAndRepliesInAnyOrder) {
