@@ -207,19 +207,19 @@ TEST_F(Fetch, AStragglerThatBeatsItsStandInIsUsed) {
   ShardFetch fetch = start(shard_bytes - 10, 2 * shard_bytes);
   const auto straggler = held[1].take();
   auto read = std::async(std::launch::async, [&] { return fetch.finish(); });
-  const std::stop_token stand_in = held[4].take().withdrawn;
+  const auto stand_in = held[4].take();
   straggler.reply(Buffer::copy_of(shards[1]));
   EXPECT_TRUE(text_of(read.get().value()) == text_of(whole.slice(shard_bytes - 10, 2 * shard_bytes)));
-  EXPECT_TRUE(net::test::eventually([&] { return stand_in.stop_requested(); }));
+  EXPECT_TRUE(net::test::eventually([&] { return stand_in.withdrawn.stop_requested(); }));
   EXPECT_EQ(take_asked_bytes()[1], shard_bytes);
 }
 
 TEST_F(Fetch, AStragglerThatLosesIsWithdrawn) {
   replies[1] = Reply::none;
   ShardFetch fetch = start(0, length);
-  const std::stop_token call = held[1].take().withdrawn;
+  const auto call = held[1].take();
   EXPECT_TRUE(text_of(fetch.finish().value()) == text_of(whole));
-  EXPECT_TRUE(net::test::eventually([&] { return call.stop_requested(); }));
+  EXPECT_TRUE(net::test::eventually([&] { return call.withdrawn.stop_requested(); }));
 }
 
 TEST_F(Fetch, AProxysConnectionsServeItsHostUntilItEnds) {
