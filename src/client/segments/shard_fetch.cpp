@@ -227,7 +227,10 @@ Result<Buffer> ShardFetch::finish() {
     if (redirected_) return Buffer();
     if (!all_came) continue;
     const Buffer bytes = options_.verify ? search() : assemble();
-    if (!bytes.empty()) return bytes;
+    if (!bytes.empty()) {
+      for (Shard& shard : shards_) shard.call.reset();
+      return bytes;
+    }
     if (!stop_avoiding()) break;
   }
   return explain();
