@@ -15,3 +15,8 @@ A second run of that size is to answer what one machine cannot, since a packet c
 
 4. What do a host's proxy, the race and the express threads each gain?
 5. Does a window of 128 MB lengthen the stall or a cell read, beside one of 4 or 12?
+
+A third, on 32 nodes and 62 hosts, the least at which a rank's segments lie in different groups:
+
+6. Does the gain hold there, with trials on again?
+7. Can a window that heeds most of its round trips, and not only the quickest, shorten a cell read at no cost in stall?
