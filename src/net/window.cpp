@@ -157,7 +157,10 @@ void Window::grant(std::unique_lock<std::mutex>& lock) {
     }
     lock.lock();
   }
-  if (next_bytes(foreground) + next_bytes(laggard) + next_bytes(background) > 0) limit_.note_wait();
+  // Background work mostly waits for a lull, which a larger window would not bring.
+  const bool background_is_full = lines_[background].outstanding >= limit_.bytes();
+  if (next_bytes(foreground) + next_bytes(laggard) > 0 || (background_is_full && next_bytes(background) > 0))
+    limit_.note_wait();
   granting_ = false;
 }
 

@@ -148,6 +148,14 @@ TEST_F(Windows, ItGrowsOnlyWhileSomeoneWaitsAndGrantsAtOnce) {
   EXPECT_EQ(granted.size(), 15U);
 }
 
+TEST_F(Windows, ADrainThatWaitsForACheckpointDoesNotWidenIt) {
+  ask_for(1, 100);
+  ask_for(1, 100, Priority::background);
+  pass_round(0ms, 0ms);
+  EXPECT_EQ(granted.size(), 1U);
+  EXPECT_EQ(window->size(), least);
+}
+
 TEST_F(Windows, OneSlowPeerIsNotAQueue) {
   ask_for(100, 100);
   pass_round(0ms, 1s);
