@@ -20,3 +20,7 @@ A third, on 32 nodes and 62 hosts, the least at which a rank's segments lie in d
 
 6. Does the gain hold there, with trials on again?
 7. Can a window that heeds most of its round trips, and not only the quickest, shorten a cell read at no cost in stall?
+
+That run showed that a waiting drain widens the window. A fourth, on 16 nodes:
+
+8. What does the fix of that gain a cell read, and does a stricter window then gain more?
