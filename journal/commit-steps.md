@@ -36,7 +36,7 @@ What each change saves is counted from the code. They were measured only togethe
 Each home answers a call of every range. So there are at most as many ranges as the square root of a 64th of the entries, where
 those calls take as long as a range. The 64 is an estimate.
 
-A tiny version still has 8 round trips, where 4 would do. Two changes were not built. A root in the commit record changes
+That left a tiny version 8 round trips, where 4 would do; [the early index](early-index.md) took two more. Two changes were not built. A root in the commit record changes
 every reader and the archive's format, for a round trip and a sync. Opening the next version ahead saves as much, but
 a reserved transaction would have to be known to recovery and to the order of IDs.
 
