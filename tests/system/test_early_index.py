@@ -11,7 +11,8 @@ def test_keys_are_revised_when_the_last_segment_moves(start: Start, keys: int) -
     cluster.wait_healthy()
     with drain_held(cluster), job_of(cluster, "r", 2) as job:
         parts = begin_and_put(job, 1, 100)
-        for part in succeed(job.step("put", version=1, sizes={f"k{key}": MiB // keys for key in range(keys)})):
+        sizes = {f"k{key}": MiB // keys for key in range(keys)}
+        for part in succeed(job.step("put", version=1, sizes=sizes)):
             parts.update(part)
         # Without three, a segment that keeps its first placement in the index cannot be read.
         with cluster.paused(*set(range(8)) - set(members(cluster))):
