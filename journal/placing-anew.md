@@ -33,6 +33,21 @@ Single runs on a busy machine: 12 nodes with links of 8 MB/s, 300 MB, two killed
 **The goal of 1.5 times is missed.** The writers end after 5.6 s, background work waits for a second, and repair takes five more.
 On 20 nodes a checkpoint of 2 s took 8 s, measured at the first row.
 
+### The limit, and a repair that goes first
+
+All that was written before the deaths must be read again: 28 segments, or 132 MB, with 29 MB for the stand-ins. The rest of the version is 244 MB on ten links. So the stall cannot be under 6.7 s, which is 1.65 times the healthy one.
+On 64 nodes only 6% of the stripes have both.
+
+| Change, at a load of 40 to 100 | Stall, where 4.1 s is healthy |
+|---|---|
+| None. The open repair waits for the writers and then for the lull, and chance gives one node 6 segments and another 1 | 12.0, 12.4 |
+| It has the writers' priority. Dropped: their links are full, so they end that much later | 11.9, 10.6 |
+| The commit's repair takes over at that priority, without the stand-ins as gatherers, and deals each width by itself | 10.3, 9.0 |
+| And the cancelled repair's waiting reads are dropped. With twice the bytes, this took 17.6 s to 16.8 | 9.6, 9.6, 10.2, 9.0 |
+| And two or four reads at a time. Dropped, for the queues that they would add | 9.2, 8.9; 9.4, 9.0 |
+
+That is 2.1 to 2.5 times. The gatherers' links are about 60% full, as each waits for one shard at a time from a node that may be serving another.
+
 ## Small packets
 
 That stall of 30 s was no matter of placement. Ranks whose home was the sick node sent their keys behind a shard that could never end.

@@ -93,6 +93,9 @@ On real machines, sound nodes sent each other gigabytes of filler as each phase 
 | A link is no suspect with less on its way than a full one has | 16, 20 | 845, 972 |
 | A disk or inflow that has been under load reports at most twice what it sustained. Bodies that lay in their sockets had made the usual rate 11 GB/s | 0, 1 | 0, 91 |
 
+With only the first change, 29 of 32 real nodes still tried their outflow in a restart's tail, at 55 MB/s with two transfers. A way with under 100 ms of work must therefore lag for 2 s.
+That delays a true verdict on such a way by 1.6 s, and has not been measured.
+
 Two suspects also had the same peer try its link at once. Each trial counted only its own filler, so the peer failed and a slow node was cleared. They now count all.
 A peer's disk must now also end a sync to pass. That follows the guess above, which is still not proven.
 

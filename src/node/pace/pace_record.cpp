@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
-#include "net/tuning.hpp"
 
 namespace cairn::node {
 namespace {
@@ -24,9 +23,9 @@ bool far_behind(const commit::WayPace& own, const commit::WayPace& usual) {
          usual.bytes_per_s * own.transfers;
 }
 
-bool has_queue(const commit::WayPace& link) {
+bool has_queue(const commit::WayPace& pace, Millis time) {
   constexpr std::uint64_t shard_bytes = limits::segment_bytes / limits::data_shards;
-  return link.transfers * shard_bytes * (1s / net::tuning::least_flight) >= link.bytes_per_s;
+  return pace.transfers * shard_bytes * (1s / time) >= pace.bytes_per_s;
 }
 
 void PaceRecord::add(const Gauge::Reading& reading, std::uint64_t beside, Instant now) {

@@ -20,9 +20,8 @@ std::uint64_t bytes_beside(Way way);
 /// Whether it is that slow, both in all and for each transfer. A few transfers may not be able to fill a way.
 bool far_behind(const commit::WayPace& own, const commit::WayPace& usual);
 
-/// Whether a link at that pace has as much on its way as a full one would. Fewer transfers wait for their
-/// other ends.
-bool has_queue(const commit::WayPace& link);
+/// Whether its transfers, if each is a shard, are work for that long.
+bool has_queue(const commit::WayPace& pace, Millis time);
 
 class PaceRecord {
  public:

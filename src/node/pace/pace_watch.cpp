@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "monitor/log.hpp"
+#include "net/tuning.hpp"
 
 namespace cairn::node {
 namespace {
@@ -11,6 +12,8 @@ constexpr Millis suspect_after = 400ms;
 // Bytes come no faster than their senders' links allow.
 constexpr Millis inflow_suspect_after = 800ms;
 constexpr Millis crowded_suspect_after = 2s;
+// With less, it may only be in the tail of a checkpoint or restart.
+constexpr Millis telling_queue = 100ms;
 // It has no trial, and its requests take longer.
 constexpr Millis archive_suspect_after = 3s;
 // Less than that, or the only node at work would be blamed for an archive that has turned slow.
@@ -84,11 +87,12 @@ commit::Intake PaceWatch::intake() {
 std::optional<PaceWatch::Ground> PaceWatch::ground_for_trial(Way way, Case& own) {
   if (own.on_trial || Clock::now() < own.next_trial) return std::nullopt;
   if (own.slow_since) return Ground::was_slow;
+  // A link with less on its way than a full one has is waiting for the other ends.
   const auto behind_for = [&](Millis time) {
     const auto pace = own.record.under_load(time);
     if (pace) own.bytes_per_s = pace->bytes_per_s;
     return pace && usual_.contains(way) && far_behind(*pace, usual_.at(way)) &&
-           (!is_link(way) || has_queue(*pace));
+           (!is_link(way) || has_queue(*pace, net::tuning::least_flight));
   };
   if (is_archive(way)) {
     const auto silent_for = [&](Millis time) {
@@ -105,11 +109,13 @@ std::optional<PaceWatch::Ground> PaceWatch::ground_for_trial(Way way, Case& own)
       return Ground::behind;
     return silent_for(archive_silent_after) ? std::optional(Ground::silent) : std::nullopt;
   }
-  if (!behind_for(way == Way::link_in ? inflow_suspect_after : suspect_after)) return std::nullopt;
+  const Millis patience = way == Way::link_in ? inflow_suspect_after : suspect_after;
+  if (!behind_for(patience)) return std::nullopt;
   // A link that is full one way loses the other way's acknowledgements.
   const bool excused = (way == Way::link_in && is_crowded(Way::link_out, suspect_after)) ||
                        (way == Way::link_out && is_crowded(Way::link_in, suspect_after));
-  if (excused && !behind_for(crowded_suspect_after)) return std::nullopt;
+  const bool queued = has_queue(own.record.under_load(patience).value(), telling_queue);
+  if ((excused || !queued) && !behind_for(crowded_suspect_after)) return std::nullopt;
   return Ground::behind;
 }
 

@@ -46,9 +46,9 @@ TEST(PaceRecord, ABurstIsNotSustained) {
 }
 
 TEST(PaceRecord, TwoTransfersFillOnlyASlowLink) {
-  EXPECT_TRUE(has_queue({800'000, 2}));
-  EXPECT_FALSE(has_queue({60'000'000, 2}));
-  EXPECT_TRUE(has_queue({600'000'000, 40}));
+  EXPECT_TRUE(has_queue({800'000, 2}, 25ms));
+  EXPECT_FALSE(has_queue({60'000'000, 2}, 25ms));
+  EXPECT_TRUE(has_queue({600'000'000, 40}, 25ms));
 }
 
 TEST(PaceRecord, AnIdleWayForgetsItsLatestPace) {
