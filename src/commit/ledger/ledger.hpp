@@ -38,6 +38,9 @@ class Ledger {
     std::set<TxnId> being_read;           ///< For a restart without a claim.
     std::map<std::uint64_t, Deed> deeds;  ///< By number. The run with no name has the cluster's.
 
+    /// Runs of one credential and login divide one share of the room and the drain.
+    using User = std::pair<std::string_view, std::string_view>;
+    User user() const { return {record.holder.credential, record.holder.user}; }
     bool being_removed() const { return record.removal != TxnId::none; }
     Usage own_usage;  ///< Of its readable versions, without what they borrow.
     mutable std::optional<std::uint64_t> pruned_base_bytes;  ///< A cache for stored_bytes.hpp.

@@ -87,6 +87,7 @@ struct NextStep {
   History history = History::check;
   std::optional<VersionId> opened;  ///< The highest version that its Store has opened.
   VersionId begun = 0;              ///< The highest that this rank has begun.
+  TxnId opened_txn = TxnId::none;
 };
 
 /// The save or restore that a claim is made for. It fences nobody if that will be refused.
@@ -127,6 +128,7 @@ struct Report {
   std::optional<Purpose> purpose;
   std::optional<Source> source;  ///< What a writer's Store has last opened.
   std::string user;              ///< Only rank 0 gives it, and a rank that takes the run over.
+  TxnId source_txn = TxnId::none;
 
   /// Whether it needs a date, and its own is getting old beside a home's.
   bool needs(const Date& heard) const {
@@ -401,6 +403,7 @@ struct NodeFacts {
   Paces paces;
   SlowParts slow;  ///< By its own judgement.
   Intake intake;
+  Millis wall{0};  ///< Its host's time since 1970.
 
   /// Changes when shards are found bad that may be an open version's.
   std::uint64_t open_damage() const { return damage - committed_damage; }
