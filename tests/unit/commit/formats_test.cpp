@@ -50,7 +50,8 @@ TEST(GoldenBytes, TheEndOfARecordNamesItsParent) {
   record.fork = Fork{7, 2};
   record.saver = {"c", "u", "h"};
   record.expired = 9ms;
-  EXPECT_TRUE(hex(encode_stored(record)).ends_with("010801030701020008016301750168000009"));
+  record.life = 3;
+  EXPECT_TRUE(hex(encode_stored(record)).ends_with("01080103070102000801630175016800000903"));
 }
 
 TEST(GoldenBytes, ThePicksAndCountsOfOldReleasesLoadAndAreDropped) {
