@@ -24,6 +24,8 @@ These were weighed by reading the code. Only the last was built.
 - The owner is not fenced: a script with a fixed token may start again. A new job fences it as usual.
 - Unpersisted versions drain first. That wastes a drain, but no upload can land without a record that lists it.
 
+On four local nodes of a busy machine, `rm` of 5,000 versions took 11.7 s and 158 entries of the log, and the last pack went 37 s later. As in a large prune, other runs' versions wait for those entries.
+
 ## Age
 
 `--keep-within` goes by the coordinator's date, which no step of the host's clock moves within a term. Counting from the newest version was the other choice, but a finished run would then never shrink.

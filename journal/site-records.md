@@ -24,5 +24,7 @@ Each lone `put` has a new token, and so changes the owner. A take-over is logged
 A late copy of an entry can land after a newer one, so the place in the log cannot decide. Each change has an edition.
 A gap may hide a revocation or the end of a rule, so those from before one end, as all did before. A mend repeats every key.
 
+I had taken a key's edition and its value for one write. The simulator cut one between them, in 1 seed of 6,000, and the empty value then stopped every recovery.
+
 A revocation that the archive lacks dies with the buffer, so `revoke` waits for it. `set_retention` does not, as a job would then fail at its start in an outage.
 Instead, a rule from the log spares versions that only the nodes' notes prove. Any that the log has came with the rule of its time.
