@@ -93,9 +93,9 @@ inline Box with_components(const amrex::Box& box, int components) {
 template <class Fab>
 auto cells_in(Fab& fab, const amrex::Box& part) {
   using Value = typename Fab::value_type;
-  static_assert(type_of<Value>() != Type::bytes, "the elements must be plain numbers");
+  static_assert(element_of<Value>() != Type::bytes, "the elements must be plain numbers");
   return cells_within(with_components(part, fab.nComp()), with_components(fab.box(), fab.nComp()),
-                      fab.dataPtr(), type_of<Value>(), Order::fortran);
+                      fab.dataPtr(), element_of<Value>(), Order::fortran);
 }
 
 inline amrex::Box without_upper_nodes(const amrex::Box& box) {
@@ -373,7 +373,7 @@ void save(Transaction& transaction, const std::string& name, const amrex::FabArr
       rim.clear();
       for_each_in_side(layout, side,
                        [&](int i, int j, int k, int n) { rim.push_back(window.at(values.ptr(i, j, k, n))); });
-      transaction.put_box(rims, side.place, {rim.data(), type_of<Value>(), {}});
+      transaction.put_box(rims, side.place, {rim.data(), element_of<Value>(), {}});
     }
   }
 }
@@ -508,7 +508,7 @@ void restore(const Version& version, const std::string& name, amrex::FabArray<Fa
         std::size_t count = 1;
         for (const auto extent : place.count) count *= extent;
         if (count == 0) continue;
-        requests.push_back({place, {rims.emplace_back(count).data(), type_of<Value>(), {}}});
+        requests.push_back({place, {rims.emplace_back(count).data(), element_of<Value>(), {}}});
         values += count;
       }
     }

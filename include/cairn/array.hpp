@@ -87,9 +87,9 @@ class CAIRN_API Array {
   /// Empty if no box covers the cell.
   template <class T>
   std::optional<T> cell(const Point& at) const {
-    static_assert(sizeof(T) == size_of(type_of<T>()), "no array has cells of this type");
+    static_assert(sizeof(T) == size_of(element_of<T>()), "no array has cells of this type");
     T value{};
-    if (!on_device({}).read_with_gaps({at, Point(at.size(), 1)}, {&value, type_of<T>(), {}}).empty())
+    if (!on_device({}).read_with_gaps({at, Point(at.size(), 1)}, {&value, element_of<T>(), {}}).empty())
       return std::nullopt;
     return value;
   }
@@ -124,8 +124,8 @@ struct CAIRN_API Series {
   /// By places in `versions` and among the cells. Empty if not covered. Throws Invalid unless T is the type.
   template <class T>
   std::optional<T> at(std::size_t version, std::size_t cell) const {
-    static_assert(sizeof(T) == size_of(type_of<T>()), "no array has cells of this type");
-    const auto* value = static_cast<const T*>(place_of(version, cell, type_of<T>()));
+    static_assert(sizeof(T) == size_of(element_of<T>()), "no array has cells of this type");
+    const auto* value = static_cast<const T*>(place_of(version, cell, element_of<T>()));
     return value != nullptr ? std::optional<T>(*value) : std::nullopt;
   }
   /// The same as a pointer, which is null if the cell is not covered.

@@ -108,7 +108,7 @@ class CAIRN_API Version {
                         !detail::has<detail::AdaptedRange, T> && !detail::has<detail::Subrange, T>,
                     "this refers to other memory; pass its pointer and size");
     }
-    if constexpr (!surely_a_view) get_many({{std::string(key), offset, &cell, sizeof cell, type_of<T>()}});
+    if constexpr (!surely_a_view) get_many({{std::string(key), offset, &cell, sizeof cell, element_of<T>()}});
   }
   /// Does all reads at once, fetching each frame one time. Much faster than a loop in no order.
   void get_many(const std::vector<ReadRequest>& requests) const;
@@ -213,7 +213,7 @@ class CAIRN_API Transaction {
     if (!detail::is_dense(values))
       throw Invalid("the view for " + std::string(key) +
                     " has gaps or runs backwards; put a copy, or use put_box");
-    const Type type = sizeof(T) == 1 ? type_of<T>() : Type::bytes;  // The pointer tells a wider one.
+    const Type type = sizeof(T) == 1 ? element_of<T>() : Type::bytes;  // The pointer tells a wider one.
     put(key, values.data(), values.size() * sizeof(T), Layout{type, std::move(shape)});
   }
   /// Copies nothing. The memory must stay unchanged until the commit has ended or abort has returned. If

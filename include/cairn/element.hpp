@@ -90,7 +90,7 @@ struct ComplexPart<double _Complex> {
 
 /// The element type for T; bytes for anything but a plain or complex number.
 template <class T>
-constexpr Type type_of() {
+constexpr Type element_of() {
   using Plain = std::remove_cv_t<T>;
   if constexpr (std::is_same_v<Plain, float>) return Type::f32;
   if constexpr (std::is_same_v<Plain, double>) return Type::f64;
@@ -105,6 +105,13 @@ constexpr Type type_of() {
     if (sizeof(T) <= 8) return static_cast<Type>(1 + 2 * width + (std::is_signed_v<T> ? 0 : 1));
   }
   return Type::bytes;
+}
+
+/// The same for plain numbers alone: a bool is u8, and a complex number or a _Float16 is bytes.
+template <class T>
+constexpr Type type_of() {
+  if (element_of<T>() == Type::boolean) return Type::u8;
+  return element_of<T>() > Type::f64 ? Type::bytes : element_of<T>();
 }
 
 namespace detail {
@@ -130,7 +137,7 @@ template <class T>
 struct Scalar<T, std::enable_if_t<std::is_array_v<T>>> : Scalar<std::remove_extent_t<T>> {};
 template <class T>
 struct Scalar<T, std::enable_if_t<sizeof(T) % sizeof(typename T::value_type) == 0 && !has<Emptiness, T> &&
-                                  !is_complex(type_of<T>())>> : Scalar<typename T::value_type> {};
+                                  !is_complex(element_of<T>())>> : Scalar<typename T::value_type> {};
 __extension__ template <>
 struct Scalar<long double _Complex> : Scalar<long double> {};
 
@@ -151,11 +158,11 @@ constexpr std::optional<Type> type_of_other() {
 template <class T, class Number = std::remove_cv_t<typename Scalar<std::remove_cv_t<T>>::Is>>
 constexpr std::optional<Type> type_in() {
   if constexpr (std::is_class_v<Number>) {
-    if (is_complex(type_of<Number>())) return type_of<Number>();
+    if (is_complex(element_of<Number>())) return element_of<Number>();
   }
   if constexpr (!std::is_void_v<Number> && !std::is_class_v<Number> && !std::is_union_v<Number>) {
     if (sizeof(Number) > 1 || std::is_same_v<Number, bool>)
-      return type_of<Number>() == Type::bytes ? type_of_other<Number>() : type_of<Number>();
+      return element_of<Number>() == Type::bytes ? type_of_other<Number>() : element_of<Number>();
   }
   if (has<Emptiness, Number>) return std::nullopt;
   return Type::bytes;

@@ -12,9 +12,9 @@ __extension__ typedef _Complex float __attribute__((mode(TC))) cairn_complex_qua
 #define CAIRN_QUAD(EACH)
 #endif
 #ifdef __FLT16_MAX__
-#define CAIRN_HALF(EACH) EACH(_Float16, CAIRN_F16)
+#define CAIRN_HALF(EACH, type) EACH(_Float16, type)
 #else
-#define CAIRN_HALF(EACH)
+#define CAIRN_HALF(EACH, type)
 #endif
 #define CAIRN_LONG_DOUBLE \
   (__LDBL_MANT_DIG__ == 64 ? CAIRN_F80_BYTES : __LDBL_MANT_DIG__ == 113 ? CAIRN_F128_BYTES : CAIRN_OTHER)
@@ -31,15 +31,23 @@ __extension__ typedef _Complex float __attribute__((mode(TC))) cairn_complex_qua
   EACH(int, CAIRN_I32) EACH(unsigned, CAIRN_U32)                                         \
   EACH(long, CAIRN_I64) EACH(unsigned long, CAIRN_U64)                                   \
   EACH(long long, CAIRN_I64) EACH(unsigned long long, CAIRN_U64)                         \
-  EACH(float, CAIRN_F32) EACH(float _Complex, CAIRN_C64)                                 \
-  EACH(double, CAIRN_F64) EACH(double _Complex, CAIRN_C128)                              \
+  EACH(float, CAIRN_F32) EACH(double, CAIRN_F64)                                         \
   EACH(long double, CAIRN_LONG_DOUBLE) EACH(long double _Complex, CAIRN_LONG_DOUBLE)     \
   EACH(__int128_t, CAIRN_I128_BYTES) EACH(__uint128_t, CAIRN_U128_BYTES)                 \
-  EACH(bool, CAIRN_BOOL) CAIRN_QUAD(EACH) CAIRN_HALF(EACH) CAIRN_SIZED(EACH)
+  CAIRN_QUAD(EACH) CAIRN_SIZED(EACH)
+#define CAIRN_WHOLES(EACH)                                                               \
+  EACH(float _Complex, CAIRN_C64) EACH(double _Complex, CAIRN_C128)                      \
+  CAIRN_HALF(EACH, CAIRN_F16) EACH(bool, CAIRN_BOOL)
+#define CAIRN_PARTS(EACH)                                                                \
+  EACH(float _Complex, CAIRN_F32) EACH(double _Complex, CAIRN_F64)                       \
+  CAIRN_HALF(EACH, CAIRN_F16_BYTES)
 // clang-format on
 
-/// CAIRN_TYPE_OF(pointer) is the cairn_type of the numbers there, also in an array of up to 8 dimensions. It
-/// is CAIRN_BYTES for void, single bytes and structs, which may hold anything.
+/// CAIRN_ELEMENT_OF(pointer) is the cairn_type of the numbers there, also in an array of up to 8 dimensions.
+/// It is CAIRN_BYTES for void, single bytes and structs, which may hold anything.
+///
+/// CAIRN_TYPE_OF(pointer) is the type of their parts, for a box or section that counts those: the two reals
+/// of a complex number, and the bytes of a _Float16 or a bool.
 #ifdef __cplusplus
 
 // A program may include <cairn/cairn.h> within extern "C".
@@ -53,6 +61,7 @@ struct CairnElement : std::integral_constant<cairn_type, CAIRN_BYTES> {};
   __extension__ template <>      \
   struct CairnElement<Number> : std::integral_constant<cairn_type, type> {};
 CAIRN_NUMBERS(CAIRN_CASE)
+CAIRN_WHOLES(CAIRN_CASE)
 template <class T, class Value, class = void>
 struct CairnHolder : CairnElement<Value> {};
 template <class T>
@@ -70,9 +79,17 @@ struct CairnPointer : CairnElement<void> {};
 template <class T>
 struct CairnPointer<T*>
     : CairnElement<typename std::remove_cv<typename std::remove_all_extents<T>::type>::type> {};
+
+template <cairn_type Whole>
+struct CairnParts : std::integral_constant<cairn_type, Whole == CAIRN_C64    ? CAIRN_F32
+                                                       : Whole == CAIRN_C128 ? CAIRN_F64
+                                                       : Whole == CAIRN_F16  ? CAIRN_F16_BYTES
+                                                       : Whole == CAIRN_BOOL ? +CAIRN_BYTES
+                                                                             : Whole> {};
 }
 
-#define CAIRN_TYPE_OF(pointer) CairnPointer<typename std::decay<decltype(pointer)>::type>::value
+#define CAIRN_ELEMENT_OF(pointer) CairnPointer<typename std::decay<decltype(pointer)>::type>::value
+#define CAIRN_TYPE_OF(pointer) CairnParts<CAIRN_ELEMENT_OF(pointer)>::value
 
 #else
 
@@ -87,24 +104,26 @@ struct CairnPointer<T*>
 // NOLINTEND(bugprone-macro-parentheses)
 // Nothing in it is evaluated.
 // clang-format off
-#define CAIRN_TYPE_OF(pointer)                                                                            \
+#define CAIRN_CHOOSE(pointer, OTHERS)                                                                     \
   (__extension__ _Generic(*({                                                                             \
     __typeof__(_Generic((pointer), void*: "", const void*: "", int: "", default: (pointer)) + 0) cairn_1; \
     CAIRN_INNER(cairn_2, cairn_1) CAIRN_INNER(cairn_3, cairn_2) CAIRN_INNER(cairn_4, cairn_3)             \
     CAIRN_INNER(cairn_5, cairn_4) CAIRN_INNER(cairn_6, cairn_5) CAIRN_INNER(cairn_7, cairn_6)             \
     CAIRN_INNER(cairn_8, cairn_7) CAIRN_INNER(cairn_9, cairn_8) cairn_9;                                  \
-  }), CAIRN_NUMBERS(CAIRN_CASE) default: CAIRN_BYTES))
+  }), CAIRN_NUMBERS(CAIRN_CASE) OTHERS(CAIRN_CASE) default: CAIRN_BYTES))
 // clang-format on
+#define CAIRN_ELEMENT_OF(pointer) CAIRN_CHOOSE(pointer, CAIRN_WHOLES)
+#define CAIRN_TYPE_OF(pointer) CAIRN_CHOOSE(pointer, CAIRN_PARTS)
 
 #endif
 
 #define cairn_put(transaction, key, data, ...) \
-  cairn_put_as(transaction, key, CAIRN_TYPE_OF(data), data, __VA_ARGS__, false)
+  cairn_put_as(transaction, key, CAIRN_ELEMENT_OF(data), data, __VA_ARGS__, false)
 #define cairn_put_borrowed(transaction, key, data, ...) \
-  cairn_put_as(transaction, key, CAIRN_TYPE_OF(data), data, __VA_ARGS__, true)
+  cairn_put_as(transaction, key, CAIRN_ELEMENT_OF(data), data, __VA_ARGS__, true)
 #define cairn_get(version, key, offset, into, ...) \
-  cairn_get_as(version, key, offset, CAIRN_TYPE_OF(into), into, __VA_ARGS__)
+  cairn_get_as(version, key, offset, CAIRN_ELEMENT_OF(into), into, __VA_ARGS__)
 #define cairn_queue_get(queue, key, offset, into, ...) \
-  cairn_queue_get_as(queue, key, offset, CAIRN_TYPE_OF(into), into, __VA_ARGS__)
+  cairn_queue_get_as(queue, key, offset, CAIRN_ELEMENT_OF(into), into, __VA_ARGS__)
 
 #endif

@@ -20,6 +20,16 @@ Cells<Address> within(const Box& box, const Box& held, Byte* data, Type type, Or
   return {data, type, std::move(strides)};
 }
 
+void add_axis_of_parts(Box& box) {
+  box.start.insert(box.start.begin(), 0);
+  box.count.insert(box.count.begin(), 2);
+}
+
+void drop_axis_of_parts(Box& box) {
+  box.start.erase(box.start.begin());
+  box.count.erase(box.count.begin());
+}
+
 /// Whether they ask for complex cells of an array that has their parts along an added first dimension.
 bool asks_for_pairs(const ArrayInfo& array, std::span<const RegionRequest> requests) {
   const auto is_pairs = [&](const RegionRequest& request) {
@@ -35,16 +45,33 @@ std::vector<std::vector<Box>> read_pairs(const Array& array, std::vector<RegionR
     if (into.strides.empty()) into.strides = strides_of(region.count, into.type, Order::c);
     into.type = parts_of(into.type);
     into.strides.insert(into.strides.begin(), static_cast<std::int64_t>(size_of(into.type)));
-    region.start.insert(region.start.begin(), 0);
-    region.count.insert(region.count.begin(), 2);
+    add_axis_of_parts(region);
   }
   auto uncovered = array.read_many_with_gaps(requests);
-  for (std::vector<Box>& gaps : uncovered) {
-    for (auto& [start, count] : gaps) {
-      start.erase(start.begin());
-      count.erase(count.begin());
-    }
+  for (std::vector<Box>& gaps : uncovered) std::ranges::for_each(gaps, drop_axis_of_parts);
+  return uncovered;
+}
+
+/// The reverse: whether they ask for both parts of complex cells, side by side.
+bool asks_for_parts(const ArrayInfo& array, std::span<const RegionRequest> requests) {
+  const auto is_parts = [&](const RegionRequest& request) {
+    const auto& [region, into] = request;
+    const std::size_t dimensions = array.bounds.start.size() + 1;
+    return into.type == parts_of(array.type) && region.start.size() == dimensions &&
+           region.count.size() == dimensions && into.strides.size() == dimensions && region.start[0] == 0 &&
+           region.count[0] == 2 && std::cmp_equal(into.strides[0], size_of(into.type));
+  };
+  return is_complex(array.type) && !requests.empty() && std::ranges::all_of(requests, is_parts);
+}
+
+std::vector<std::vector<Box>> read_parts(const Array& array, std::vector<RegionRequest> requests) {
+  for (auto& [region, into] : requests) {
+    into.type = array.info().type;
+    into.strides.erase(into.strides.begin());
+    drop_axis_of_parts(region);
   }
+  auto uncovered = array.read_many_with_gaps(requests);
+  for (std::vector<Box>& gaps : uncovered) std::ranges::for_each(gaps, add_axis_of_parts);
   return uncovered;
 }
 
@@ -91,13 +118,14 @@ void Array::read_many(const std::vector<RegionRequest>& requests) const {
 
 std::vector<Box> Array::read_with_gaps(const Box& region, const Target& into) const {
   const RegionRequest request{region, into};
-  if (device_ || asks_for_pairs(info(), {&request, 1}))
+  if (device_ || region.start.size() != info().bounds.start.size())
     return std::move(read_many_with_gaps({request}).front());
   return std::move(reader_->read({&request, 1}).front());
 }
 
 std::vector<std::vector<Box>> Array::read_many_with_gaps(const std::vector<RegionRequest>& requests) const {
   if (asks_for_pairs(info(), requests)) return read_pairs(*this, requests);
+  if (asks_for_parts(info(), requests)) return read_parts(*this, requests);
   return device_ ? client::read_to_device(Array(reader_), device_, requests) : reader_->read(requests);
 }
 

@@ -22,6 +22,7 @@ class ArrayHistory {
  public:
   /// Gets a version's place, its array, and how many such calls may run at once.
   using Read = std::function<void(std::size_t, const client::ArrayReader&, unsigned)>;
+  using Fits = std::function<bool(const ArrayInfo&)>;
 
   ArrayHistory(std::shared_ptr<client::Context> context, const std::string& run, std::string_view array,
                VersionId first, VersionId last)
@@ -40,9 +41,10 @@ class ArrayHistory {
 
   const std::vector<commit::Record>& records() const { return records_; }
 
-  /// Reads about `cells` in each version whose array has these dimensions. Returns the places of all versions
-  /// but those that were pruned meanwhile.
-  std::vector<std::size_t> read_each(std::size_t dimensions, std::size_t cells, const Read& read) const {
+  /// Reads about `cells` in each version whose array `fits` a cell of these dimensions. Returns the places of
+  /// all versions but those that were pruned meanwhile.
+  std::vector<std::size_t> read_each(std::size_t dimensions, std::size_t cells, const Fits& fits,
+                                     const Read& read) const {
     const std::size_t affordable =
         context_->options.memory_bytes / std::max(least_bytes_of_version, cells * sizeof(double));
     const unsigned at_once = std::clamp<std::size_t>(
@@ -55,8 +57,8 @@ class ArrayHistory {
         const auto array = client::ArrayReader::open(
             std::make_shared<client::VersionReader>(context_, records_[place], false), array_);
         if (!array) return;
-        if (const std::size_t has = array->info().bounds.count.size(); has != dimensions) {
-          other_dimensions = has;
+        if (!fits(array->info())) {
+          other_dimensions = array->info().bounds.count.size();
           return;
         }
         found = true;
@@ -153,19 +155,31 @@ void read_row(const client::ArrayReader& array, const std::vector<Box>& regions,
 
 std::vector<Sample> Run::history(std::string_view array, const Point& at, VersionId first,
                                  VersionId last) const {
-  const Box cell{at, Point(at.size(), 1)};
-  format::region_of(cell);
+  format::region_of({at, Point(at.size(), 1)});
+  // As if the complex numbers had been saved as pairs of reals, which they may be in other versions.
+  const auto names_part = [&](const ArrayInfo& info) {
+    return is_complex(info.type) && at.size() == info.bounds.start.size() + 1 && (at[0] == 0 || at[0] == 1);
+  };
+  const auto fits = [&](const ArrayInfo& info) {
+    return info.bounds.start.size() == at.size() || names_part(info);
+  };
   const ArrayHistory history(handle_->context, name(), array, first, last);
   std::vector<Sample> samples(history.records().size());
   const auto read = [&](std::size_t place, const client::ArrayReader& reader, unsigned sharers) {
     Sample& sample = samples[place];
     sample.type = reader.info().type;
-    const RegionRequest request{cell, {sample.bytes, sample.type}};
+    const bool of_part = names_part(reader.info());
+    const Point cell(at.begin() + (of_part ? 1 : 0), at.end());
+    const RegionRequest request{{cell, Point(cell.size(), 1)}, {sample.bytes, sample.type}};
     sample.covered = reader.read({&request, 1}, sharers).front().empty();
+    if (of_part) {
+      sample.type = parts_of(sample.type);
+      if (at[0] == 1) std::copy_n(&sample.bytes[size_of(sample.type)], size_of(sample.type), sample.bytes);
+    }
     client::to_doubles(sample.type, sample.bytes, {&sample.value, 1});
   };
   std::vector<Sample> kept;
-  for (const std::size_t place : history.read_each(at.size(), 1, read))
+  for (const std::size_t place : history.read_each(at.size(), 1, fits, read))
     kept.emplace_back(std::move(samples[place])).version = commit::describe(history.records()[place]);
   return kept;
 }
@@ -195,7 +209,9 @@ Series Run::history_many(std::string_view array, const std::vector<Box>& regions
     agree_on(reader.info().type, records[place].version);
     read_row(reader, regions, order, sharers, series, place);
   };
-  for (const std::size_t place : history.read_each(regions[0].start.size(), series.cells, read)) {
+  const std::size_t dimensions = regions[0].start.size();
+  const auto fits = [&](const ArrayInfo& info) { return info.bounds.start.size() == dimensions; };
+  for (const std::size_t place : history.read_each(dimensions, series.cells, fits, read)) {
     const auto close_up = [place, row = series.versions.size()](auto* rows, std::size_t width) {
       if (row < place) std::copy_n(rows + place * width, width, rows + row * width);
     };

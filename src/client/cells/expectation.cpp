@@ -6,6 +6,7 @@
 #include <array>
 #include <numeric>
 #include <span>
+#include <utility>
 
 #include "base/result.hpp"
 #include "base/text.hpp"
@@ -44,6 +45,13 @@ std::uint64_t check_loosely(const BlockRequest& request, Type type, std::uint64_
   check_expectation({request.key, request.offset, request.into.data, wanted, request.into.type, whole}, type,
                     size);
   return wanted;
+}
+
+/// The same block in its elements' parts, which lie along an added last dimension.
+Layout in_parts(Layout layout) {
+  const Type whole = std::exchange(layout.type, parts_of(layout.type));
+  if (!layout.shape.empty() && size_of(whole) > size_of(layout.type)) layout.shape.push_back(2);
+  return layout;
 }
 
 [[noreturn]] void fail_type(Pointer<const void> memory, Type stated) {
@@ -107,6 +115,8 @@ std::uint64_t check_expectation(const BlockRequest& request, const Layout& layou
   const auto shape = layout.shape.empty() ? std::span(&flat, 1) : std::span(layout.shape);
   const auto plain = [](Type type) { return type == Type::u8 ? Type::bytes : type; };
   const Type wanted = memory_type(request.into.data, request.into.type);
+  if (parts_of(layout.type) != layout.type && format::alike(parts_of(layout.type), plain(wanted)))
+    return check_expectation(request, in_parts(layout), size);
   if (format::alike(plain(layout.type), plain(wanted)) &&
       std::ranges::equal(shape, request.shape,
                          [](auto one, auto other) { return std::cmp_equal(one, other); }))

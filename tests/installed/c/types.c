@@ -25,6 +25,11 @@ int main(int count, char** words) {
   bool flags[2] = {true, false};
   OK(cairn_put(transaction, "waves", waves, sizeof waves, NULL));
   OK(cairn_put(transaction, "flags", flags, sizeof flags, NULL));
+  const cairn_box numbers = {1, {0}, {2}}, reals = {1, {0}, {4}};
+  const cairn_cells whole = {waves, CAIRN_ELEMENT_OF(waves)}, parts = {waves, CAIRN_TYPE_OF(waves)};
+  CHECK(whole.type == CAIRN_C128 && parts.type == CAIRN_F64 && CAIRN_TYPE_OF(flags) == CAIRN_BYTES);
+  OK(cairn_put_box(transaction, "numbers", &numbers, &whole));
+  OK(cairn_put_box(transaction, "reals", &reals, &parts));
   commit(transaction);
 
   cairn_version* version = open_version(run, 1);

@@ -121,6 +121,7 @@ contains
     type(cairn_sample), allocatable :: samples(:)
     type(cairn_series) :: series
     complex :: psi(2)
+    real :: parts(2, 2)
 
     call cairn_list_arrays(version, listed)
     call check(size(listed) == 4 .and. listed(1)%name == 'ids' .and. listed(3)%name == 'rho', 'the arrays')
@@ -128,6 +129,10 @@ contains
     call cairn_open_array(version, 'psi', array)
     call cairn_read(array, psi, [1])
     call check(all(psi == [(3.0, 4.0), (5.0, 6.0)]), 'complex cells')
+    call cairn_read(array, parts, [0, 1])
+    call check(all([parts] == [3, 4, 5, 6]), 'their parts')
+    call cairn_history(run, 'psi', [1, 2], samples)
+    call check(samples(1)%value == 6 .and. samples(1)%type == cairn_f32, 'a sample of one part')
     call cairn_history(run, 'psi', [2], samples)
     call check(samples(1)%value == 5 .and. samples(1)%imaginary == 6, 'a complex sample')
     call cairn_open_array(version, 'split', array)

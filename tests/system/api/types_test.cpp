@@ -111,6 +111,46 @@ TEST_F(Api, ComplexNumbersAreElementsOrPairsOfReals) {
   EXPECT_THROW(version.get("whole", 8, shifted), Invalid);
 }
 
+TEST_F(Api, WholeElementsAreAlsoReadByTheirParts) {
+  using cairn::Type;
+  using Complex = std::complex<double>;
+  using Reals = std::vector<double>;
+  static_assert(cairn::element_of<Complex>() == Type::c128 && cairn::type_of<Complex>() == Type::bytes);
+  static_assert(cairn::element_of<bool>() == Type::boolean && cairn::type_of<bool>() == Type::u8);
+  const std::vector<Complex> waves{{1, 2}, {3, 4}};
+  auto tx = run.begin(1);
+  tx.put_box("psi", {{0, 0}, {2, 2}}, {waves.data(), Type::f64, {8, 16}});
+  tx.commit();
+  auto later = run.begin(2);
+  later.put_box("psi", {{0}, {2}}, {waves.data(), Type::c128});
+  later.put("flat", waves);
+  later.put("shaped", waves, {2});
+  later.put("flags", std::array{true, false});
+  later.commit();
+
+  const auto version = run.open(2);
+  Reals flat(4), shaped(4), cells(4);
+  std::array<std::uint8_t, 2> flags{};
+  version.get_blocks({{"flat", {4}, {flat.data(), Type::f64}},
+                      {"shaped", {2, 2}, {shaped.data(), Type::f64, {8, 16}}},
+                      {"flags", {2}, {flags.data(), Type::u8}}});
+  EXPECT_EQ(flat, (Reals{1, 2, 3, 4}));
+  EXPECT_EQ(shaped, (Reals{1, 3, 2, 4}));
+  EXPECT_EQ(flags[0], 1);
+  EXPECT_THROW(version.get_blocks({{"flat", {2}, {flat.data(), Type::f64}}}), Invalid);
+
+  const cairn::Array psi = version.array("psi");
+  const auto gaps = psi.read_with_gaps({{0, 1}, {2, 2}}, {cells.data(), Type::f64, {8, 16}});
+  EXPECT_EQ(cells, (Reals{3, 4, 0, 0}));
+  EXPECT_EQ(gaps.at(0).start, (cairn::Point{0, 2}));
+  EXPECT_THROW(psi.read({{0, 0}, {2, 2}}, {cells.data(), Type::f64}), Invalid);
+  for (const std::int64_t part : {0, 1}) {
+    Reals values;
+    for (const cairn::Sample& sample : run.history("psi", {part, 1})) values.push_back(sample.value);
+    EXPECT_EQ(values, Reals(2, part == 0 ? 3 : 4));
+  }
+}
+
 TEST_F(Api, OnlyZerosAndOnesAreReadAsBooleans) {
   auto tx = run.begin(1);
   tx.put("flags", std::array{true, false});
