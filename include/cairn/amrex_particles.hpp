@@ -16,6 +16,7 @@
 
 #include <array>
 #include <deque>
+#include <limits>
 
 namespace cairn::amr {
 
@@ -243,12 +244,20 @@ void save_particles(Transaction& transaction, const std::string& name, const Con
 }
 
 /// Replaces the particles of a container whose grids and components are defined, on any ranks and grids. New
-/// particles then get unused IDs. Collective, as it ends with Redistribute.
+/// particles then get unused IDs. Collective, as it ends with Redistribute. If one rank fails, the others
+/// throw Refused.
 template <class Container>
 void restore_particles(const Version& version, const std::string& name, Container& particles) {
-  amrex::Long next_id =
-      std::max(detail::read_particles(version, name, particles), Container::ParticleType::NextID());
+  constexpr amrex::Long failed = std::numeric_limits<amrex::Long>::max();
+  amrex::Long next_id = failed;
+  try {
+    next_id = std::max(detail::read_particles(version, name, particles), Container::ParticleType::NextID());
+  } catch (const Error&) {
+    amrex::ParallelDescriptor::ReduceLongMax(next_id);
+    throw;
+  }
   amrex::ParallelDescriptor::ReduceLongMax(next_id);
+  if (next_id == failed) throw Refused("another rank could not read its share of the particles " + name);
   Container::ParticleType::NextID(next_id);
   particles.Redistribute();
 }
