@@ -16,6 +16,7 @@ constexpr std::size_t run_name_bytes = 255;
 constexpr std::size_t job_token_bytes = 255;
 constexpr std::size_t key_bytes = 8 * KiB;
 constexpr std::size_t dimensions = 8;
+constexpr std::size_t fields_bytes = 30 * KiB;  ///< Of a Layout. It shares an index entry with an extent.
 constexpr std::size_t array_name_bytes = 1 * KiB;
 constexpr std::size_t arrays = 65536;                   ///< In one version.
 constexpr std::size_t all_array_names_bytes = 4 * MiB;  ///< Of one version together.

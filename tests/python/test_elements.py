@@ -93,3 +93,22 @@ def test_a_peek_claims_nothing(run: cairn.Run) -> None:
         seen = other.run(run.name).peek()
         assert seen is not None and seen.read("u") == b"one"
         tx.put("u", b"two")
+
+
+def test_too_many_fields_are_refused_and_the_version_goes_on(run: cairn.Run) -> None:
+    def records(fields: int) -> Any:
+        return np.ones(2, [(f"field_{number:06}", "f8") for number in range(fields)])
+
+    with run.begin(1) as tx:
+        tx.put("most", records(1150))
+        for fields in 1200, 40_000:
+            pytest.raises(cairn.Invalid, tx.put, "more", records(fields)).match("the limit")
+    assert_same(run.open(1).get("most"), records(1150))
+
+
+@pytest.mark.parametrize("dtype", ["?", "f2", "c8", "c16"])
+def test_a_slice_masks_its_gaps(run: cairn.Run, dtype: str) -> None:
+    with run.begin(1) as tx:
+        for start in 0, 2:
+            tx.put_box("u", [start], np.ones(1, dtype))
+    assert run.open(1).array("u")[:].tolist() == [1, None, 1]

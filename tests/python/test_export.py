@@ -1,6 +1,8 @@
 """`cairn export`, read back by the real h5py and zarr."""
 
+import os
 import subprocess
+import sys
 import tracemalloc
 from pathlib import Path
 from typing import Any
@@ -16,6 +18,11 @@ import cairn
 from .support import MiB, assert_same, noise, save, script
 
 pytestmark = pytest.mark.parametrize("ending", ["h5", "zarr"])
+
+
+@pytest.fixture(autouse=True)
+def this_python_first(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("PATH", os.path.dirname(sys.executable), prepend=os.pathsep)
 
 
 def opened(path: Path) -> Any:
@@ -46,6 +53,26 @@ def test_arrays_blocks_and_attributes_leave_whole(run: cairn.Run, tmp_path: Path
     assert list(tmp_path.iterdir()) == [path]
     if ending == "zarr":
         assert_same(xarray.open_zarr(path, consolidated=False).counts.values, np.arange(2))
+
+
+def test_padded_records_leave_too(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    inner = np.dtype("i1,f8", align=True)
+    records = np.array([(1, [(2, 3.5), (4, 5.5)])], np.dtype([("a", "i2"), ("b", inner, 2)], align=True))
+    cairn.export(save(run, records=records), tmp_path / f"out.{ending}")
+    back = opened(tmp_path / f"out.{ending}")["blocks/records"][...]
+    assert back["a"].tolist() == [1] and back["b"].tolist() == [[(2, 3.5), (4, 5.5)]]
+
+
+def test_a_python_without_the_package_is_named(run: cairn.Run, tmp_path: Path, ending: str,
+                                               monkeypatch: pytest.MonkeyPatch) -> None:
+    save(run, u=[1])
+    subprocess.run([sys.executable, "-m", "venv", "--without-pip", tmp_path], check=True)
+    monkeypatch.setenv("PATH", str(tmp_path / "bin"), prepend=os.pathsep)
+    monkeypatch.delenv("PYTHONPATH", raising=False)
+    ended = subprocess.run(["cairn", "export", run.name, "1", tmp_path / f"out.{ending}"],
+                           capture_output=True, text=True)
+    assert ended.returncode == 1
+    assert f"export needs Cairn's Python package in {tmp_path}/bin/python3" in ended.stderr
 
 
 def test_no_name_collides_or_leads_outside(run: cairn.Run, tmp_path: Path, ending: str) -> None:

@@ -47,7 +47,7 @@ class Array:
         self.bounds = info.bounds
         self.order = info.order
         self.ndim = len(info.bounds.count)
-        self._blank = np.nan if self.dtype.kind in "fc" else 0
+        self._blank = self.dtype.type(np.nan if self.dtype.kind in "fc" else 0)
 
     def view(self) -> "ArrayView":
         """The bounds, indexed as in NumPy, for dask and other code that expects that. It reads nothing."""

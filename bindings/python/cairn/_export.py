@@ -46,6 +46,13 @@ class _Hdf5:
         self._file.close()
 
 
+def _unpadded(dtype: np.dtype[Any]) -> np.dtype[Any]:
+    """Zarr's records have no gaps between their fields."""
+    if dtype.subdtype is not None:
+        return np.dtype((_unpadded(dtype.base), dtype.shape))
+    return np.dtype([(name, _unpadded(dtype[name])) for name in dtype.names]) if dtype.names else dtype
+
+
 class _Zarr:
     def __init__(self, path: Path, attributes: dict[str, Any]):
         import zarr
@@ -58,7 +65,7 @@ class _Zarr:
 
     def create(self, name: str, bounds: Box, dtype: np.dtype[Any], tile: tuple[int, ...], fill: Any,
                **attributes: Any) -> Any:
-        array = self._create(bounds.count, chunks=tile, dtype=dtype, fill_value=fill, path=name,
+        array = self._create(bounds.count, chunks=tile, dtype=_unpadded(dtype), fill_value=fill, path=name,
                              **self._options)
         array.attrs.update(attributes, _ARRAY_DIMENSIONS=self._axes.of(bounds))
         return array

@@ -86,6 +86,10 @@ void PutQueue::check(std::string_view key, const Layout& layout, std::optional<s
     fail(Errc::invalid, "the block {} has {} dimensions; the limit is {}", quote(key), layout.shape.size(),
          limits::dimensions);
   }
+  if (layout.fields.size() > limits::fields_bytes) {
+    fail(Errc::invalid, "the fields of the block {} take {} bytes to describe; the limit is {}", quote(key),
+         layout.fields.size(), limits::fields_bytes);
+  }
   if (!size) return;
   std::uint64_t expected = size_of(layout.type);
   bool overflow = false;
