@@ -12,8 +12,10 @@ import signal
 import subprocess
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from itertools import product
 from os import getpid
+from threading import Event
 from typing import Any
 
 import h5py  # type: ignore[import]
@@ -155,6 +157,37 @@ def persist(lab: Lab) -> None:
     print("a small version until it is persisted, 100 ms away, in s:", lag, flush=True)
 
 
+def stall(lab: Lab) -> None:
+    """A writer's stall while eight threads read slices across the fastest axis, as fast as they can."""
+    values = field((256,) * 3)
+    lab.write("sliced", values, (32,) * 3)
+    # No node cuts cells for a restart.
+    cut, whole = lab.run("sliced").open(0).array("u"), lab.run("sliced").restart().array("u")
+    done = Event()
+
+    def read(array: Any) -> int:
+        count = 0
+        while not done.is_set():
+            count += 1
+            if not np.array_equal(array[..., count % 256], values[..., count % 256]):
+                raise SystemExit("a slice has wrong values")
+        return count
+
+    lab.cluster.set_archive("rate=0")
+    for label, arrays in 3 * [("no readers", []), ("nodes cut", [cut] * 8), ("whole frames", [whole] * 8)]:
+        done.clear()
+        began = time.perf_counter()
+        with ThreadPoolExecutor(8) as pool:
+            counts = pool.map(read, arrays)
+            try:
+                figures = lab.cluster.bench("--no-readers", "--no-restart", "--period", "1s",
+                                            size=50 * 10**6, ranks=8, versions=5)
+            finally:
+                done.set()
+        print(f"{label:12}: {sum(counts) / (time.perf_counter() - began):4.0f} slices/s; stall in s:",
+              figures["stall_s"], flush=True)
+
+
 def main(options: argparse.Namespace) -> None:
     signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is removed.
     for part in [options.only] if options.only else PARTS:
@@ -162,7 +195,7 @@ def main(options: argparse.Namespace) -> None:
             PARTS[part](Lab(cluster))
 
 
-PARTS = {"mixed": mixed, "series": series, "evicted": evicted, "persist": persist}
+PARTS = {"mixed": mixed, "series": series, "evicted": evicted, "persist": persist, "stall": stall}
 
 if __name__ == "__main__":
     parser = cluster_parser(__doc__)

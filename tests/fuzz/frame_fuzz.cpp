@@ -25,7 +25,8 @@ void expect_clean(const std::function<void()>& work) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   FuzzedDataProvider input(data, size);
   const auto up_to = [&](std::size_t most) { return input.ConsumeIntegralInRange<std::uint32_t>(0, most); };
-  const FrameHint hint{static_cast<Type>(up_to(10)), up_to(2000), up_to(100)};
+  const FrameHint hint{static_cast<Type>(up_to(static_cast<std::size_t>(Type::boolean))), up_to(2000),
+                       up_to(100)};
   const auto effort = static_cast<Effort>(up_to(2));
   const auto isa = static_cast<codec::Isa>(up_to(static_cast<std::size_t>(codec::best_isa())));
   const std::size_t raw_size = 1 + up_to(up_to(255) == 1 ? limits::frame_bytes - 1 : 4095);

@@ -34,6 +34,13 @@ def save(run: cairn.Run, version: int = 1, /, **blocks: Any) -> cairn.Version:
     return run.open(version)
 
 
+def by_whole_frames(run: cairn.Run) -> cairn.Version:
+    """The newest version. No node cuts cells for a restart, so its bytes show which frames it touches."""
+    version = run.restart()
+    assert version is not None
+    return version
+
+
 def restart_all(run: cairn.Run, ranks: Sequence[cairn.Participant]) -> list[int | None]:
     """The ID that each rank gets."""
     with ThreadPoolExecutor(len(ranks)) as pool:

@@ -10,7 +10,7 @@ import pytest
 import cairn
 from cairn import Box
 
-from .support import FRAME_BYTES, assert_same, bytes_received, noise
+from .support import FRAME_BYTES, assert_same, by_whole_frames, bytes_received, noise
 
 ORIGIN = (-10, 0, 5)
 HOLE = Box((10, 60, 5), (20, 60, 80))
@@ -103,10 +103,10 @@ def test_a_slice_fetches_only_its_frames(run: cairn.Run, index: Any, frames: int
     values = noise(16, 1024, 128, dtype="i8")  # Each plane is four frames.
     with run.begin(1) as tx:
         tx.put_box("cube", (0, 0, 0), values)
-    array = run.open(1).array("cube")
+    array = by_whole_frames(run).array("cube")
     before = bytes_received()
     assert np.array_equal(array[index], values[index])
-    assert values[index].nbytes / 2 < bytes_received() - before < (frames + 0.5) * FRAME_BYTES
+    assert 0.5 < (bytes_received() - before) / FRAME_BYTES < frames + 0.5
 
 
 def test_overlapping_boxes_abort(run: cairn.Run) -> None:

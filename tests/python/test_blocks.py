@@ -12,7 +12,7 @@ import pytest
 
 import cairn
 
-from .support import FRAME_BYTES, GiB, MiB, assert_same, bytes_received, noise, save
+from .support import FRAME_BYTES, GiB, MiB, assert_same, by_whole_frames, bytes_received, noise, save
 
 
 def test_every_type_comes_back_with_its_shape(run: cairn.Run) -> None:
@@ -139,10 +139,13 @@ def test_slices_agree_with_numpy(run: cairn.Run) -> None:
                                            (np.s_[::8, :, 1], 8), (np.s_[-2:, ::512, ::9], 4)])
 def test_a_slice_fetches_only_its_frames(run: cairn.Run, index: Any, frames: int) -> None:
     values = noise(16, 1024, 128, dtype="i8")  # Each plane is four frames.
-    block = save(run, cube=values)["cube"]
+    save(run, cube=values)
+    block = by_whole_frames(run)["cube"]
     before = bytes_received()
     assert_same(block[index], values[index])
-    assert 0.8 * values[index].nbytes < bytes_received() - before < (frames + 0.5) * FRAME_BYTES
+    assert 0.8 * frames < (bytes_received() - before) / FRAME_BYTES < frames + 0.5
+    with cairn.connect() as store:
+        assert_same(store.run(run.name).open(1)["cube"][index], values[index])
 
 
 def test_bad_reads_name_their_cause(run: cairn.Run) -> None:

@@ -53,8 +53,8 @@ def test_only_the_cells_of_a_sparse_read_are_sent(run: cairn.Run, dtype: str, or
             return int(bytes_received() - before - values[place].nbytes)
 
     deadline = time.monotonic() + PATIENCE_S
-    for place in (np.s_[3, 4, 5], np.s_[:, 40, 7], np.s_[..., 31], np.s_[:, 2], np.s_[36],
-                  np.s_[30:41, 28:39, 20:32]):
-        # While a node is late, as on a busy machine, readers fetch whole frames.
-        while (wasted := excess(place)) > FRAME_BYTES / 8:
-            assert time.monotonic() < deadline, (place, wasted)
+    places = (np.s_[3, 4, 5], np.s_[:, 40, 7], np.s_[..., 31], np.s_[:, 2], np.s_[36],
+              np.s_[30:41, 28:39, 20:32])
+    # While a node is late, as on a busy machine, readers fetch whole frames. Otherwise every read is cut.
+    while max(wasted := list(map(excess, places * 2))) > FRAME_BYTES / 8:
+        assert time.monotonic() < deadline, wasted
