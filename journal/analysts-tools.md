@@ -52,3 +52,10 @@ A dense array by a global number would suit analysts better, but a save would th
 It is Python, as h5py and zarr are the well-kept libraries, and linking HDF5 would burden every host. Chunks follow the boxes, so that frames are seldom read twice, and one batch is read while the last is written.
 For 262 MB it took 387 ms as HDF5, against 484 for reading all into memory and writing that; as Zarr 660, against 417 for the same with no sync. For 262 kB, 14 against 9, and 19 against 6.
 HDF5 crashes at exit after a write that failed, so the command then leaves without running exit handlers.
+
+## What an independent test found
+
+A tester (a model) built AMReX from source with MPI and assertions. Particles that three ranks had saved, with and without a base, came back bit for bit on one, three and four ranks, on three sizes of
+grid, and on one level in place of three. But if one rank failed to read and caught the error, the others waited in the reduction for ever. That reduction now carries the failure. CI's AMReX has no MPI, so no test there covers this.
+
+Records with padding, as most C structs have, could not be exported as Zarr, whose records have no gaps. They are now packed.

@@ -85,3 +85,27 @@ renames the head, and takes 1.03 s.
 Packs, entry and copies must be written in that order, and each is read back, so the floor is six round trips. Steps 2 and 3 could overlap, and the listing could go beside step 5. The first needs a task that reports twice,
 and the second must know which of several tries wrote the entry. Neither was built. Under four round trips, a version would count as persisted before its entry had been seen, or with
 one object as its only record.
+
+## What an independent test found
+
+A tester (a model) compared 10,000 random slices, histories, loops of gets, queues and xarray selections with NumPy: seven types, three versions on bases, three threads. It did so with a node paused, killed, or damaged while
+the archive was out; during an eviction and a prune; and from the archive alone. No value was wrong. A history fails in an outage or without a pack, and leaves out no version. It is right with as few as two threads to spare.
+
+| The archive after a crash | The archive alone, and `recover` |
+|---|---|
+| An entry and its copy, but the head before them | Have the version |
+| The same, and the entry lost too | Report a gap; `recover` keeps the version as unfit |
+| A quarter of all writes lost, then every node killed | Have the newest version that was acknowledged, or a later one |
+
+**Slices cost a writer more than before.** `bench/cells.py --only stall` writes 50 MB on 8 ranks beside eight threads that read slices across the fastest axis without a pause. These are the medians of three rounds, on a machine
+whose load was five times its cores:
+
+| Readers | Slices a second | Stall, ms |
+|---|---|---|
+| None | | 46, 50, 50 |
+| Whole frames | 127 to 149 | 54, 67, 44 |
+| The nodes cut | 286 to 354 | 100, 79, 64 |
+
+A reader's own decoding used to hold it back. It now gets over twice as many slices, and each takes more of a node's time. A lower priority for the cutting threads was not tried: they hold a share of the memory for reads, so a starved one would delay others.
+
+Once nodes cut, a reader's bytes no longer showed how many frames a slice touched, so the two tests of that read as a restart does.

@@ -8,7 +8,13 @@ Programs of 0.4.0 count the parts of a complex number or a half in their shapes.
 elements for those. A put that states no type gets the whole type, unless its shape counts parts. A read of complex cells from an array of reals with a first
 dimension of two is turned into a read of those reals, once, in `Array`, for every language.
 
-One break is left: `CAIRN_TYPE_OF` gives the whole type. The alternative was that a box of complex numbers, written in the obvious way, saves half of them.
+At first `CAIRN_TYPE_OF` and `type_of` gave the whole type, lest a box of complex numbers that is written in the obvious way save half of them. But a box of 0.4.0 that
+counts reals would then overrun its memory once recompiled. A tester (a model) gave both their old values back. The whole type has new names, `CAIRN_ELEMENT_OF` and `element_of`, which the
+docs' examples use. Deriving one macro from the other by comparisons failed: it expanded to 9 kB, over C99's limit for the string in a user's checking macro.
+
+The tester also found that only old data had been made to fit new calls, and not the reverse. `get_blocks` and `Array::read` refused the parts of new data, and `history` of one
+part called every new version uncovered. All three now answer. What remains follows from the new form itself: listed shapes and bounds lack the added dimension, and whole boxes on a base that has
+pairs abort the version, naming both boxes. Choosing the form by the base was rejected, as a rank cannot know that another has erased the array. Old binaries never meet the new library, whose soname differs.
 
 ## Compressing complex numbers
 
@@ -30,3 +36,11 @@ first, which costs one pass over 256 KiB each way. The modelled codec already to
 | A string in the layout (chosen) | The bytes stay raw. Other entries leave it out, so their bytes are as before |
 
 Boxes of records are refused: an array's head has no room for fields, and a field to an array compresses better and can be read in every language.
+
+## What an independent test found
+
+| Found | Now |
+|---|---|
+| 3,000 fields aborted the version at its commit, and 30,000 crashed the writer | A put refuses more than 30 KiB of them, and the version goes on |
+| A slice of booleans with a gap raised `TypeError` | It is masked |
+| The frame fuzzer drew only the first eleven types, so it made no split frame | It draws all |
