@@ -24,3 +24,81 @@ A third, on 32 nodes and 62 hosts, the least at which a rank's segments lie in d
 That run showed that a waiting drain widens the window. A fourth, on 16 nodes:
 
 8. What does the fix of that gain a cell read, and does a stricter window then gain more?
+
+Each run had other machines, whose speeds differ up to twofold, so only figures of one table compare. All had TLS and 1 GB a node, each cell is one job, and none read a wrong byte.
+The new builds logged each rank's steps and each node's counts. *Two weak nodes* lost 60% of both cores to a program of higher priority.
+
+## The roofline
+
+A node's two cores send the floor's 1,040 MB in 2.6 s. The mesh is 674 MB a node, or 1.7 s. So the meeting, the lookups and the tail may take 0.9.
+
+## Where the time went
+
+| Cause | Seen, with 2,000 ranks |
+|---|---|
+| Handshakes | 30,000 for as many shards. OpenSSL's handshake and its allocations took about ten times the CPU of the cipher. A weak node sent 25 MB/s for four seconds, and 130 afterwards |
+| Reading around a busy node | Beside two weak ones, 1,485 shards were given up, and 4.8 GB more asked for than the 10.8 stored. The node still sent each, and the stand-ins then waited at the end of the other's line |
+| Trials of links | As a restart tails off, a link is busy with one or two transfers, and so looks slow. Sound nodes sent each other 0.9 GB, and 3.5 beside weak ones. The drain was 0.1 and 1.0. So trials most likely were those 36 GB |
+| The meeting | 0.7 s, and 1.0 with 4,000 ranks |
+
+Two guesses were wrong. Decoding is under 3% of a reader's host, as crowded writers choose the predicted codec. And those hosts were a fifth idle even at the peak, on 64 nodes.
+
+## Each change
+
+| 16 nodes, trials off; seconds | Restart | Readers' CPU |
+|---|---|---|
+| The floor | 3.3, 2.7, 2.5 | |
+| The race and express threads. Without them, on the first machines, it took 4.7 where the floor took 2.6 | 4.76 | 75 |
+| A proxy, for the ranks that waited for a turn | 3.55 | 55 |
+| For all ranks, and windows of at most 12 MB | 3.33 | 44 |
+| For all ranks, beside two weak nodes, where the floor took 4.3 to 4.8 | 5.53 | 47 |
+| The same before all changes, on the first machines, with trials | 15.3 | 127 |
+
+The last pair also has shares by speed, so the race was not timed by itself. The straggler won it 125 times in 685, and the extra requests fell to 2.0 GB. In these runs no withdrawal passed through a proxy.
+
+| 32 nodes, trials on; seconds | Restart |
+|---|---|
+| The floor | 3.2, 2.9, 3.0 |
+| f79659a, 4,000 ranks | 5.38 |
+| **As kept:** a proxy from the third rank of a core | 3.44, 3.75 |
+| Sixteen turns a core in place of eight, with a stricter window | 3.82 |
+| 500 ranks, with that window | 2.60 |
+
+| Other ways to save handshakes | Verdict |
+|---|---|
+| Fewer messages in each | It would leave OpenSSL's part. Not built |
+| No key exchange with a ticket | A secret that leaked would open recorded traffic |
+| A rank hands its connections to the next | With 64 nodes each turn would come to hold 64, which saves under half. Not built |
+| An agent for writes too | It could lose a version. A proxy for first tries at reading cannot: each reader checks its bytes, and then asks the nodes itself |
+
+A paused proxy costs its host's restart 5 s. Its rank holds up to 32 MiB more.
+
+## A cell read
+
+It passed three times through a node's network thread, whose round took up to 400 ms. The disk mostly took under 40. Small calls now have a thread of their own,
+chosen by a mark on the connection's first packet. To move a connection after its handshake would need no mark, but much more code.
+
+| 16 nodes | p99, ms | A bare TCP connect's | Stalls, s |
+|---|---|---|---|
+| Before, on the first machines | 337, 362, 461 | 110 | 5.9 to 6.7, then 3.6 to 4.3 |
+| Express threads | 215, 220 | 129 | 5.7, 5.8, then 3.9 to 4.1 |
+| And windows of at most 12 MB | 130 | 49 | 6.5, 4.5, 3.7 |
+| Of at most 4 MB | 70 | 32 | 6.9, 4.7, 4.1 |
+
+On 32 nodes the threads showed no clear gain: 330 ms before, and 270 and 346 after. **The aim of 50 ms is missed.** Most of the rest is in the tunnels' queues, which only a small window
+empties, and that costs a tenth of the stall or more. The stall comes first.
+
+Windows had grown to their limit of 128 MB, because a drain that waited for a lull counted as held back. With that mended they were about 50 MB in most checkpoints. Three stricter rules were tried, and none kept:
+
+| Rule | p99, ms | Without it |
+|---|---|---|
+| Grow only while most of a round's trips are quick | 279 | 270, 346 |
+| And shrink when most take 100 ms | 237; 126 in a job that one sick host made twice as long | The same |
+| Shrink to 50 ms of the rate when most are late, in rounds as long as the mean trip | 201, 188 | 249, 181 |
+
+## Left
+
+- **The meeting** is about what remains over the floor.
+- **A node that loses half of its time to its host keeps a small window.** The fourth machines had one, and restarts took 4.2 to 7.1 s; their floor was not timed. In the slowest, that node's window
+  stayed under 5 MB for five seconds, with a third of its cores idle. A guess: one resent packet in a round of three halves the allowed queue, which recovers slowly.
+- Sound nodes still try their links as a restart ends: 1.9 GB on 32 nodes.
