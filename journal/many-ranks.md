@@ -102,7 +102,7 @@ Every machine's traffic and idle time, each second, show where the rest goes:
   The benchmark of the meeting had hidden that, as its ranks shared one map. The node that passes a request on now adds the map.
   With 48 nodes on one busy machine, the mended benchmark went from 4.3 to 2.0 s, and the coordinator's node from 3.1 to 1.9 s of CPU (one run each). That has not run on real machines.
 - **A restart sent 93 GB for 43 stored.** Two verdicts of a slow link fell in those minutes, and the readers' hosts had no idle time. Reading around a node costs 14 times its bytes,
-  so that is the likely cause. It was not traced. The last 10 s were again a few slow nodes.
+  so that is the likely cause. It was not traced, and [proved mostly wrong](restart-at-scale.md). The last 10 s were again a few slow nodes.
 
 **Two nodes were killed** a second into versions 2 and 3. The four stalls were 15.0, 12.2, 14.0 and 16.1 s, and their commits 0.3, 1.3, 2.2 and 1.8. With 0.4.0 the second death, of
 the coordinator, had cost 36.6 s. Six versions still awaited repair 18 s after the last commit. Without any fault, nodes gave two short verdicts of a slow link in the first column's jobs.
