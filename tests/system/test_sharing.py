@@ -53,18 +53,23 @@ def test_a_small_version_is_persisted_before_a_large_one_that_came_first(start: 
 
 
 def test_a_buffer_quota_holds_back_only_its_prefix(start: Start) -> None:
-    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    cluster = start("--nodes", 4, "--capacity", "512MiB")
     cluster.run("quota", "ada", "--buffer", "10MiB")
     quota = 'the buffer quota of 10 MiB for prefix "ada"'
     assert f"never fit in {quota}" in put(cluster, "ada/one", 1, 6 * MiB, code=FULL).err
     assert [cluster.json("advise", run, 6 * MiB)["fits"] for run in ("ada/one", "adam")] == [False, True]
     with drain_held(cluster):
-        put(cluster, "ada/one", 2, 3 * MiB)
+        # A segment that is placed anew takes more room, so the quota follows from what this one took.
+        cluster.run("quota", "ada", "--buffer", "1GiB")
+        put(cluster, "ada/one", 2, 16 * MiB)
+        limit = usage(cluster)["ada*"]["buffer_bytes"] // MiB + 2
+        cluster.run("quota", "ada", "--buffer", f"{limit}MiB")
+        quota = f'the buffer quota of {limit} MiB for prefix "ada"'
         assert cluster.json("advise", "ada/two", 3 * MiB)["must_wait"]
         assert quota in put(cluster, "ada/two", 1, 3 * MiB, "--when-full", "refuse", code=FULL).err
         waiting = waiting_put(cluster, "ada/two", 2, 3 * MiB, quota)
         put(cluster, "adam", 1, 12 * MiB, "--when-full", "refuse")
-        assert 6 * MiB < usage(cluster)["ada*"]["buffer_bytes"] <= 10 * MiB
+        assert 32 * MiB < usage(cluster)["ada*"]["buffer_bytes"] <= limit * MiB
     waiting.finish()
     check(cluster, "ada/two", 2, 3 * MiB)
 

@@ -155,12 +155,20 @@ void DrainPlan::drain_data(bool repairing) {
   std::map<std::string_view, Lane> lanes;
   Lane small{most_small_draining};
   std::set<std::string_view> small_runs;
-  // The sizes of the versions that lead their lanes. One does not wait for those of over twice its own.
-  std::vector<std::uint64_t> leading;
-  const auto has_turn = [&](std::uint64_t bytes) {
-    return std::cmp_less(
-        std::ranges::count_if(leading, [&](std::uint64_t other) { return other / 2 <= bytes; }),
-        most_like_runs);
+  std::set<Ledger::Run::User> small_users;
+  const auto user_of = [this](const Record& record) { return state_.ledger.run(record.run).user(); };
+  // Those that lead their lanes. One does not wait for those of over twice its size, and so many runs of one
+  // user hold up only that user's others.
+  std::vector<const Record*> leading;
+  const auto has_turn = [&](const Record& record) {
+    std::size_t runs = 0;
+    std::set<Ledger::Run::User> users;
+    for (const Record* other : leading) {
+      if (other->totals.stored_bytes / 2 > record.totals.stored_bytes) continue;
+      ++runs;
+      users.insert(user_of(*other));
+    }
+    return (users.contains(user_of(record)) ? runs : users.size()) < most_like_runs;
   };
   std::vector<const Record*> uploading;
   for (const Record* next : next_to_drain()) {
@@ -169,11 +177,12 @@ void DrainPlan::drain_data(bool repairing) {
     const bool is_small = record.totals.stored_bytes <= small_drain_bytes;
     Lane& lane = is_small ? small : lanes.try_emplace(record.run, Lane{most_draining}).first->second;
     const bool leads = !is_small && lane.places == most_draining;
-    // One run with many small versions must not keep the others out of that lane.
-    const bool passes =
-        is_small && small_runs.size() < most_small_draining && small_runs.insert(record.run).second;
+    // A run or a user with many small versions must not keep the others out of that lane.
+    bool passes = is_small && small_runs.size() < most_small_draining && small_runs.insert(record.run).second;
+    passes |=
+        is_small && small_users.size() < most_small_draining && small_users.insert(user_of(record)).second;
     if (!draining_.contains(txn)) {
-      lane.open &= lane.places > 0 && (!leads || has_turn(record.totals.stored_bytes));
+      lane.open &= lane.places > 0 && (!leads || has_turn(record));
       if (!lane.open && !passes) continue;
       start_draining(record, lane.holds);
     }
@@ -186,7 +195,7 @@ void DrainPlan::drain_data(bool repairing) {
     } else if (spread.trouble().code != Errc::lost && !giving_way_.contains(txn)) {
       const bool well = spread.trouble().ok();
       lane.places -= lane.places > 0 && (well || !tries_more) ? 1 : 0;
-      if (leads && lane.places < most_draining) leading.push_back(record.totals.stored_bytes);
+      if (leads && lane.places < most_draining) leading.push_back(&record);
       if (well && !held_.contains(txn)) uploading.push_back(&record);
       if (is_small) continue;
       lane.bytes += record.totals.stored_bytes;

@@ -1,10 +1,13 @@
 #include "commit/room/fair_shares.hpp"
 
+#include <ranges>
+
 namespace cairn::commit {
 namespace {
 
 struct RoomClaim {
   std::string_view run;
+  Ledger::Run::User user;
   std::uint64_t unpersisted = 0;
   std::uint64_t open = 0;
   std::uint64_t wanted = 0;
@@ -15,12 +18,18 @@ struct RoomClaim {
   std::uint64_t need() const { return unpersisted + std::max(open + wanted, expected); }
 };
 
-/// The smallest first.
-std::vector<RoomClaim> claims_of(const Ledger& ledger, const OpenVersions& versions,
-                                 const std::string* asking) {
+struct UserClaims {
+  std::vector<RoomClaim> runs;
+  std::uint64_t need = 0;
+};
+
+/// The smallest first, of both users and runs.
+std::vector<UserClaims> claims_of(const Ledger& ledger, const OpenVersions& versions,
+                                  const std::string* asking) {
   std::map<std::string_view, RoomClaim> by_run;
   const auto claim_of = [&](const std::string& run) -> RoomClaim& {
-    return by_run.try_emplace(run, RoomClaim{run, ledger.run(run).own_usage.buffer_bytes}).first->second;
+    const Ledger::Run& known = ledger.run(run);
+    return by_run.try_emplace(run, RoomClaim{run, known.user(), known.own_usage.buffer_bytes}).first->second;
   };
   if (asking != nullptr) claim_of(*asking);
   for (const auto& [run, next] : versions.expected()) claim_of(run).expected = next.footprint;
@@ -30,14 +39,23 @@ std::vector<RoomClaim> claims_of(const Ledger& ledger, const OpenVersions& versi
     claim.wanted += version.ranks.shortfall() + version.index_wanted;
     claim.commits |= will_commit(ledger, version);
   }
-  std::vector<RoomClaim> claims;
-  claims.reserve(by_run.size() + 1);
-  // Runs that have ended count as one.
+  std::map<Ledger::Run::User, UserClaims> by_user;
   RoomClaim ended{.unpersisted = ledger.unpersisted_totals().footprint};
-  for (const auto& [run, claim] : by_run) ended.unpersisted -= claims.emplace_back(claim).unpersisted;
-  if (ended.unpersisted > 0) claims.push_back(ended);
-  std::ranges::sort(claims, {}, [](const RoomClaim& claim) { return std::pair(claim.need(), claim.run); });
-  return claims;
+  for (const auto& [run, claim] : by_run) {
+    UserClaims& user = by_user[claim.user];
+    user.runs.push_back(claim);
+    user.need += claim.need();
+    ended.unpersisted -= claim.unpersisted;
+  }
+  std::vector<UserClaims> users;
+  std::ranges::move(by_user | std::views::values, std::back_inserter(users));
+  std::ranges::sort(users, {}, [](const UserClaims& user) { return std::pair(user.need, user.runs[0].run); });
+  // Runs that have ended count as one more of the largest user's.
+  if (users.empty()) users.emplace_back();
+  if (ended.unpersisted > 0) users.back().runs.push_back(ended);
+  for (UserClaims& user : users)
+    std::ranges::sort(user.runs, {}, [](const RoomClaim& one) { return std::pair(one.need(), one.run); });
+  return users;
 }
 
 }  // namespace
@@ -47,21 +65,25 @@ FairShares::FairShares(const Ledger& ledger, const OpenVersions& versions, const
     : overdraft_(room.limit / 64) {
   // Nobody waits then, and a step must not take time for each of many tiny runs.
   if (asking == nullptr && room.used() + room.wanted < room.limit / 8) return;
-  const std::vector<RoomClaim> claims = claims_of(ledger, versions, asking);
+  const std::vector<UserClaims> users = claims_of(ledger, versions, asking);
   std::uint64_t undivided = room.half();
-  for (std::size_t left = claims.size(); left > 0; --left) {
-    const RoomClaim& claim = claims[claims.size() - left];
-    const std::uint64_t share = undivided / left;
-    if (claim.need() > share || left == 1) {
-      large_ones_drain_ |= claim.unpersisted > 0 || claim.commits;
-      undivided -= share;
-      continue;
+  for (std::size_t users_left = users.size(); users_left > 0; --users_left) {
+    const std::vector<RoomClaim>& claims = users[users.size() - users_left].runs;
+    const std::uint64_t for_later_users = undivided - undivided / users_left;
+    for (std::size_t left = claims.size(); left > 0; --left) {
+      const RoomClaim& claim = claims[claims.size() - left];
+      const std::uint64_t share = (undivided - for_later_users) / left;
+      if (claim.need() > share || (left == 1 && users_left == 1)) {
+        large_ones_drain_ |= claim.unpersisted > 0 || claim.commits;
+        undivided -= share;
+        continue;
+      }
+      const std::uint64_t allotted = std::clamp(2 * claim.expected, claim.need(), share);
+      undivided -= allotted;
+      kept_ += allotted - claim.held();
+      held_ += claim.held();
+      modest_[claim.run] = {share - claim.held(), allotted - claim.held()};
     }
-    const std::uint64_t allotted = std::clamp(2 * claim.expected, claim.need(), share);
-    undivided -= allotted;
-    kept_ += allotted - claim.held();
-    held_ += claim.held();
-    modest_[claim.run] = {share - claim.held(), allotted - claim.held()};
   }
 }
 

@@ -1,9 +1,11 @@
 // Keeps room for the runs that ask for little, so that they do not wait for a large one's drain.
 //
-// Half of the buffer is divided equally among the active runs, and what one does not need goes to the others.
+// Half of the buffer is divided equally among the users, and then among each one's active runs. What one does
+// not need goes to the others.
+//
 // A run is modest if its share covers its unpersisted versions and its next one. It then has room kept for
-// two versions, and is served first. The largest run never is, so a lone one has the buffer as if this rule
-// did not exist.
+// two versions, and is served first. The largest user's largest run never is, so a lone one has the buffer as
+// if this rule did not exist.
 #pragma once
 
 #include "commit/room/room.hpp"

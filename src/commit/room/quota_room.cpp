@@ -25,18 +25,47 @@ Victim break_quota_deadlock(const CoordinatorState& state, const Line& line, con
 }  // namespace
 
 QuotaRoom::QuotaRoom(const Ledger& ledger, const OpenVersions& versions) : ledger_(ledger) {
-  for (const auto& [txn, version] : versions.all()) note_grant(version.record.run, version.room());
+  for (const auto& [txn, version] : versions.all()) note_grant(version, version.room());
 }
 
-QuotaRoom::Left QuotaRoom::left(const std::string& run, bool newcomer) const {
+void QuotaRoom::choose_leaders(const Line& line, const Line& pressing) {
+  for (const OpenVersion* version : pressing) {
+    for (const Quota* quota : quotas_over(ledger_, version->record.run)) {
+      const OpenVersion*& leader = uses_.at(quota).leader;
+      if (leader == nullptr || version->room() > leader->room()) leader = version;
+    }
+  }
+  for (const OpenVersion* version : line) {
+    for (const Quota* quota : quotas_over(ledger_, version->record.run)) {
+      Use& use = uses_.at(quota);
+      if (use.yields(*version) && !version->finished()) use.of_others += version->room();
+    }
+  }
+}
+
+QuotaRoom::Left QuotaRoom::left(const std::string& run) const {
   Left least;
   for (const Quota* quota : quotas_over(ledger_, run)) {
     if (!quota->buffer_bytes) continue;
-    if (newcomer && blocking_.contains(quota)) return {0, quota};
-    const auto open = open_.find(quota);
+    const auto use = uses_.find(quota);
     const std::uint64_t bytes = less(*quota->buffer_bytes, committed_usage(ledger_, *quota).buffer_bytes +
-                                                               (open != open_.end() ? open->second : 0));
+                                                               (use != uses_.end() ? use->second.open : 0));
     if (bytes < least.bytes) least = {bytes, quota};
+  }
+  return least;
+}
+
+QuotaRoom::Left QuotaRoom::left(const OpenVersion& version, bool newcomer) const {
+  Left least = left(version.record.run);
+  for (const Quota* quota : quotas_over(ledger_, version.record.run)) {
+    if (!quota->buffer_bytes) continue;
+    const Use& use = uses_.at(quota);
+    if (newcomer && use.blocks) return {0, quota};
+    // One that will not wait is not refused for the half.
+    if (!use.yields(version) || version.options.when_full == WhenFull::refuse) continue;
+    const std::uint64_t half =
+        newcomer && use.blocks_others ? 0 : less(*quota->buffer_bytes / 2, use.of_others);
+    if (half < least.bytes) least = {half, quota, true};
   }
   return least;
 }
@@ -49,8 +78,17 @@ QuotaRoom::Left QuotaRoom::most(const std::string& run) const {
   return least;
 }
 
-void QuotaRoom::note_grant(const std::string& run, std::uint64_t bytes) {
-  for (const Quota* quota : quotas_over(ledger_, run)) open_[quota] += bytes;
+void QuotaRoom::note_grant(const OpenVersion& version, std::uint64_t bytes) {
+  for (const Quota* quota : quotas_over(ledger_, version.record.run)) {
+    Use& use = uses_[quota];
+    use.open += bytes;
+    if (use.yields(version)) use.of_others += bytes;
+  }
+}
+
+void QuotaRoom::note_blocked(const Left& left) {
+  Use& use = uses_.at(left.quota);
+  (left.for_leader ? use.blocks_others : use.blocks) = true;
 }
 
 Victim find_past_quota(const CoordinatorState& state, const OpenVersions& versions, const Line& line) {

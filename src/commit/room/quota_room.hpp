@@ -1,4 +1,5 @@
-// What is left of the buffer's quotas while room is handed out.
+// What is left of the buffer's quotas while room is handed out. As in the whole buffer, one job leads under
+// each, and the unfinished versions of the others hold at most half of it: see room_allocator.hpp.
 #pragma once
 
 #include "commit/room/room.hpp"
@@ -13,19 +14,35 @@ class QuotaRoom {
   struct Left {
     std::uint64_t bytes = UINT64_MAX;
     const Quota* quota = nullptr;
+    bool for_leader = false;  ///< There is more, but it is kept for the leading job.
   };
-  /// Of the tightest quota over the run. A version that has yet to take any room, a `newcomer`, waits behind
-  /// one that the same quota blocks.
-  Left left(const std::string& run, bool newcomer = false) const;
+  /// Call it once, with the versions that press for room.
+  void choose_leaders(const Line& line, const Line& pressing);
+  /// Of the tightest quota over the run.
+  Left left(const std::string& run) const;
+  /// What this version may have of that. A `newcomer`, which has yet to take any room, waits behind one
+  /// that the same quota blocks.
+  Left left(const OpenVersion& version, bool newcomer = false) const;
   /// The most that one version of the run can ever have.
   Left most(const std::string& run) const;
-  void note_grant(const std::string& run, std::uint64_t bytes);
-  void note_blocked(const Quota& quota) { blocking_.insert(&quota); }
+  void note_grant(const OpenVersion& version, std::uint64_t bytes);
+  void note_blocked(const Left& left);
 
  private:
+  struct Use {
+    std::uint64_t open = 0;
+    const OpenVersion* leader = nullptr;
+    std::uint64_t of_others = 0;  ///< In unfinished versions.
+    bool blocks = false;
+    bool blocks_others = false;
+
+    bool yields(const OpenVersion& version) const {
+      return leader != nullptr && version.record.job != leader->record.job;
+    }
+  };
+
   const Ledger& ledger_;
-  std::map<const Quota*, std::uint64_t> open_;
-  std::set<const Quota*> blocking_;
+  std::map<const Quota*, Use> uses_;  ///< Of all that are over an open version.
 };
 
 /// The version that a quota of either tier ends, if any. The line must have been served.

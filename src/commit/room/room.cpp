@@ -223,7 +223,7 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Ope
     if (Victim later = first.blocked ? last_with_room(line) : next_at_full_nodes(line)) return later;
   }
   const auto held_up = [&](const OpenVersion* other) {
-    return other->record.run != first.record.run && waits_for_room(roster, *other);
+    return other->record.run != first.record.run && !other->quota && waits_for_room(roster, *other);
   };
   if (std::ranges::none_of(line, held_up)) return std::nullopt;
   return {{first.record.txn,
@@ -273,10 +273,17 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
 
     Victim victim = find_past_quota(state, versions, line);
     // One that waits for its own quota costs no other its room.
-    std::erase_if(line, [](const OpenVersion* version) { return version->quota.has_value(); });
+    const auto waits_for_quota = [](const OpenVersion* version) { return version->quota.has_value(); };
+    Line at_quotas;
+    std::ranges::copy_if(line, std::back_inserter(at_quotas), waits_for_quota);
+    std::erase_if(line, waits_for_quota);
     if (!victim) victim = find_refused(state, line, versions);
     if (!victim) victim = find_refused_for_looks(line);
-    if (!victim && !line.empty()) victim = break_deadlock(state, line, versions);
+    if (!victim && !line.empty()) {
+      // They may hold the room of the one that they wait for.
+      line.insert(line.end(), at_quotas.begin(), at_quotas.end());
+      victim = break_deadlock(state, line, versions);
+    }
     if (!victim) return;
     versions.abort(victim->first, Errc::buffer_full, victim->second);
   }

@@ -35,8 +35,13 @@ RoomAllocator::RoomAllocator(const CoordinatorState& state, OpenVersions& versio
       free_(room.free()),
       queue_(free_),
       others_(room.half()) {
+  Line pressing;
   for (OpenVersion* version : line) {
     observe(*version, state.now);
+    if (takes_room(*version, state.now)) pressing.push_back(version);
+  }
+  quotas_.choose_leaders(line, pressing);
+  for (OpenVersion* version : line) {
     if (note_quota(*version)) continue;
     if (first_ == nullptr) first_ = version;
     if (takes_room(*version, state.now) && (leader_ == nullptr || version->room() > leader_->room()))
@@ -53,11 +58,11 @@ RoomAllocator::RoomAllocator(const CoordinatorState& state, OpenVersions& versio
 }
 
 bool RoomAllocator::note_quota(OpenVersion& version) {
-  const QuotaRoom::Left left = quotas_.left(version.record.run, version.room() == 0);
+  const QuotaRoom::Left left = quotas_.left(version, version.room() == 0);
   version.quota.reset();
   if (version.ranks.shortfall() <= left.bytes) return false;
   version.quota = *left.quota;
-  quotas_.note_blocked(*left.quota);
+  quotas_.note_blocked(left);
   return true;
 }
 
@@ -88,20 +93,20 @@ std::uint64_t RoomAllocator::offer_in_line(const OpenVersion& version, bool wait
 std::uint64_t RoomAllocator::spare(const OpenVersion& version) const {
   const std::string& run = version.record.run;
   return std::min(
-      {offer_in_line(version, true), quotas_.left(run, true).bytes, archive_headroom(ledger_, run)});
+      {offer_in_line(version, true), quotas_.left(version, true).bytes, archive_headroom(ledger_, run)});
 }
 
 void RoomAllocator::grant(OpenVersion& version, std::uint64_t offer) {
   if (version.ranks.shortfall() == 0 || version.quota) return;
   const std::string& run = version.record.run;
-  offer = std::min(offer, quotas_.left(run).bytes);
+  offer = std::min(offer, quotas_.left(version).bytes);
   std::uint64_t left = offer;
   versions_.grant(version, left);
   const std::uint64_t taken = offer - left;
   for (std::uint64_t* room : {&modest_, &free_, &queue_}) *room = less(*room, taken);
   if (!of_leading_run(version)) others_ = less(others_, taken);
   shares_.note_grant(run, taken);
-  quotas_.note_grant(run, taken);
+  quotas_.note_grant(version, taken);
 }
 
 void RoomAllocator::serve_in_line(OpenVersion& version) {

@@ -23,10 +23,11 @@ class DrainLanes : public testing::Test, public Rig {
     };
   }
 
-  TxnId commit(const std::string& run, std::uint64_t bytes) {
+  TxnId commit(const std::string& run, std::uint64_t bytes, const std::string& user = "ada") {
     const PartyId party = verdicts.size() + 1;
     Report writer = finished(writer_of(party, party));
     writer.run = run;
+    writer.user = user;
     writer.writing->receipt->totals = {bytes, bytes, bytes};
     report(0, writer);
     settle();
@@ -60,6 +61,14 @@ TEST_F(DrainLanes, ALongBacklogOfSmallVersionsHidesNoOtherRun) {
   EXPECT_TRUE(started.contains(commit("small", KiB)));
   EXPECT_TRUE(started.contains(commit("large", 100 * MiB)));
   EXPECT_EQ(started.size(), 8 + 2);
+}
+
+TEST_F(DrainLanes, ManyRunsOfOneUserHoldUpNoOther) {
+  for (const std::uint64_t bytes : {KiB, 50 * MiB}) {
+    for (int run = 0; run < 20; ++run) commit(fmt::format("member-{}", run), bytes);
+    EXPECT_TRUE(started.contains(commit("other", bytes, "bob")));
+    EXPECT_FALSE(started.contains(commit("another", bytes, "bob")));
+  }
 }
 
 TEST_F(DrainLanes, ALargeVersionPausesForAnothersFewPacksWithinBounds) {

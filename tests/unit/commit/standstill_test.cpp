@@ -21,6 +21,7 @@ class Standstill : public testing::Test, public Rig {
     writer.writing->options.when_full = when_full;
     writer.run = run;
     writer.job = job;
+    writer.user = user;
     writer.writing->options.deadline = deadline;
     report(0, writer);
     settle();
@@ -60,6 +61,7 @@ class Standstill : public testing::Test, public Rig {
   }
 
   std::map<PartyId, Report> writers;
+  std::string user;  ///< Of those that begin next.
 };
 
 TEST_F(Standstill, AVersionThatHasFilledSomeNodesIsRefused) {
@@ -251,6 +253,45 @@ TEST_F(Standstill, OfTwoThatFillTheirQuotaTheLaterIsRefused) {
   live(500ms);
   EXPECT_THAT(ending(2).message, HasSubstr("buffer quota of 1 GiB"));
   EXPECT_GE(verdicts.at(1).allowed, 600 * MiB);
+}
+
+TEST_F(Standstill, JobsThatSaveAtOnceUnderAQuotaTakeTurns) {
+  ask(query::SetQuota{{"ada", GiB}});
+  for (PartyId job = 1; job <= 10; ++job) begin(job, fmt::format("ada/{}", job), fmt::format("job-{}", job));
+  for (int round = 0; round < 20; ++round) {
+    for (auto& [job, writer] : writers) {
+      Writing& writing = *writer.writing;
+      if (verdicts.at(job).allowed < writing.wanted) continue;
+      writing.spent = std::exchange(writing.wanted, std::min(writing.wanted + 50 * MiB, 500 * MiB));
+    }
+    live(100ms);
+  }
+  for (PartyId job = 1; job <= 10; ++job) EXPECT_TRUE(open(job)) << ending(job).message;
+  EXPECT_EQ(writers.at(1).writing->spent, 500 * MiB);
+}
+
+TEST_F(Standstill, OneThatYieldsUnderAQuotaGivesUpRoomThatTheLeaderNeeds) {
+  ask(query::SetQuota{{"ada", 4 * GiB}});
+  Writing& leading = begin(1, "ada/first", "a", 1900 * MiB);
+  begin(2, "ada/second", "b", 1500 * MiB).wanted += 600 * MiB;
+  leading.wanted += 500 * MiB;
+  live(15s, {1, 2});
+  EXPECT_EQ(ending(2).code, Errc::buffer_full);
+  EXPECT_GE(verdicts.at(1).allowed, leading.wanted);
+}
+
+TEST_F(Standstill, ManyRunsOfOneUserLeaveAnotherItsShare) {
+  user = "ada";
+  commit(1, "small", 200 * MiB);
+  user = "bob";
+  for (PartyId job = 2; job < 14; ++job) commit(job, fmt::format("member-{}", job), 190 * MiB);
+  Writing& next = begin(14, "member-14", "a");
+  next.wanted = writable(4 * GiB) - (200 + 12 * 190) * MiB;
+  live(1s);
+  EXPECT_LT(verdicts.at(14).allowed, next.wanted);
+  begin(15, "small", "small", 0, 1).wanted = 200 * MiB;
+  live(200ms);
+  EXPECT_GE(verdicts.at(15).allowed, 200 * MiB);
 }
 
 TEST_F(Standstill, AVersionThatTakesNoMoreRoomHasNoneKeptForIt) {
