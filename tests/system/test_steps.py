@@ -76,6 +76,13 @@ def test_one_command_goes_back(shared: Cluster, run: str, tmp_path: Path) -> Non
     assert shared.run("get", run, "step:200", "data").text == "at 200"
 
 
+def test_an_unfit_step_takes_the_original_of_a_rewind_too(shared: Cluster, run: str) -> None:
+    save_steps(shared, run, 100, 200, 300)
+    shared.run("rewind", run, "step:200")
+    assert "version 2 has the same step" in shared.run("mark", run, "step:200", "unfit").err
+    assert shared.run("get", run, "restart", "data").text == "at 100"
+
+
 def test_going_back_leaves_a_live_job_alone(shared: Cluster, run: str) -> None:
     save_steps(shared, run, 1, 2)
     with job_of(shared, run, 1) as job:

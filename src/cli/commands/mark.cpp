@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/step_name.hpp"
 #include "cli/common/output.hpp"
 #include "cli/common/target.hpp"
 #include "cli/common/waiting.hpp"
@@ -16,6 +17,19 @@ void tell_heirs(const Target& target) {
   }
   line.erase(target.version);
   if (!line.empty()) tell(fmt::format("what inherits from it is unfit too: {}", fmt::join(line, ", ")));
+}
+
+/// After a rewind, a restart would otherwise fall from the copy to its original.
+void mark_earlier_ones_unfit(Target target, std::int64_t step) {
+  for (;;) {
+    auto earlier = attempt([&] { return target.run.at_step(step); });
+    const bool none = earlier.code() == Errc::not_found || earlier.code() == Errc::lost;
+    if (none || earlier.value() >= target.version) return;
+    target.version = earlier.value();
+    target.run.mark(target.version, {.unfit = true});
+    tell(fmt::format("version {} has the same step, and is unfit too", target.version));
+    tell_heirs(target);
+  }
 }
 
 void mark(const Arguments& arguments) {
@@ -39,7 +53,9 @@ void mark(const Arguments& arguments) {
   const Target target = find_target(arguments);
   const Progress progress("marking " + target.label());
   target.run.mark(target.version, marks);
-  if (marks.unfit.value_or(false)) tell_heirs(target);
+  if (!marks.unfit.value_or(false)) return;
+  tell_heirs(target);
+  if (const auto step = step_named(*arguments.text("VERSION"))) mark_earlier_ones_unfit(target, *step);
 }
 
 }  // namespace
