@@ -25,8 +25,10 @@ class Coordinator {
   void pass(Millis elapsed);
   /// The time since 1970, for the records.
   void set_wall_clock(Millis wall) {
-    state_.wall = wall;
-    if (!state_.took_office) state_.took_office = wall - state_.now;
+    const std::optional<Millis> usual = state_.roster.usual_clock();
+    state_.wall = usual && abs(*usual - wall) > 1min ? *usual : wall;
+    if (usual && !std::exchange(state_.clock_is_checked, true)) state_.took_office.reset();
+    if (!state_.took_office) state_.took_office = state_.wall - state_.now;
   }
 
   /// Makes the decisions that the events since the last call allow. Their effects go to the outbox.

@@ -3,12 +3,14 @@
 import os
 import pty
 import subprocess
+from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, wait_for
 from faults.tiers import packs_in
 from support import (INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, KiB, begin_and_put, block, check, commit,
                      drain_held, job_of, put, succeed)
+from test_log import lose_the_buffer
 
 SIZE = 100 * KiB
 
@@ -33,7 +35,8 @@ def test_one_version_goes_unless_a_prune_spares_it(shared: Cluster, run: str) ->
     for version, reason in ((5, "newest"), (4, "fit"), (2, "pinned")):
         assert reason in shared.run("rm", run, version, "--yes", code=REFUSED).err
     assert "--yes" in shared.run("rm", run, 1, code=INVALID).err
-    assert "5 versions, 1 pinned" in shared.run("rm", run, code=INVALID).err
+    question = shared.run("rm", run, code=INVALID).err
+    assert "5 versions, 1 pinned" in question and "ago, by job" in question
     shared.run("rm", run, "", "--yes", code=INVALID)
     shared.run("rm", run, 1, "--yes")
     shared.run("rm", run, 1, "--yes", code=NOT_FOUND)
@@ -101,6 +104,22 @@ def test_a_deleted_run_leaves_nothing_and_its_name_is_new(cluster: Cluster) -> N
     for flags in ((), archive):
         assert (cluster.json("ls", *flags), ids(cluster, "r", *flags)) == (["r"], [1])
         assert cluster.run("get", "r", "newest", "data", *flags).text == "new"
+
+
+def test_a_gap_in_the_log_puts_no_deleted_version_into_the_new_run(cluster: Cluster) -> None:
+    def entries() -> set[Path]:
+        return set((cluster.dir / "archive/cairn/log").glob("0*"))
+
+    persisted(cluster, "r", 4)
+    earlier = entries()
+    cluster.run("rm", "r", "--yes")
+    assert (hidden := entries() - earlier)
+    for version in 2, 3:
+        cluster.run("put", "r", version, block(cluster, "data", b"new"))
+        cluster.run("persist", "r", version)
+    lose_the_buffer(cluster, *hidden)
+    assert ids(cluster, "r") == [2, 3]
+    assert cluster.run("get", "r", "newest", "data").text == "new"
 
 
 def test_an_unpersisted_run_is_not_deleted(cluster: Cluster) -> None:

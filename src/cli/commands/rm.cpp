@@ -7,9 +7,20 @@
 #include "cli/common/target.hpp"
 #include "cli/common/waiting.hpp"
 #include "client/api/removal.hpp"
+#include "client/api/run_handle.hpp"
 
 namespace cairn::cli {
 namespace {
+
+/// The store cannot tell a script that is between two saves from one that has ended, but its user may.
+std::string last_saving(const Run& run) {
+  const auto deeds = client::RunHandle::of(run).context->ask(commit::query::Deeds{run.name()}).deeds;
+  const auto last = std::ranges::find(deeds.rbegin(), deeds.rend(), "saved", &commit::Deed::action);
+  if (last == deeds.rend() || last->time == 0ms) return "";
+  return fmt::format("; last saved {} ago, by {}",
+                     format_roughly(std::max<Millis>(commit::wall_time() - last->time, 1s)),
+                     name_job(last->by.job, last->by));
+}
 
 std::string what_goes(const Run& run, std::optional<VersionId> version) {
   if (version) {
@@ -20,8 +31,9 @@ std::string what_goes(const Run& run, std::optional<VersionId> version) {
   std::erase_if(versions, [](const VersionInfo& info) { return info.state == State::aborted; });
   std::uint64_t bytes = 0;
   for (const VersionInfo& info : versions) bytes += info.stored_bytes;
-  return fmt::format("run {} ({} versions, {} pinned, {})", printable(run.name()), versions.size(),
-                     std::ranges::count_if(versions, &VersionInfo::pinned), format_size(bytes));
+  return fmt::format("run {} ({} versions, {} pinned, {}{})", printable(run.name()), versions.size(),
+                     std::ranges::count_if(versions, &VersionInfo::pinned), format_size(bytes),
+                     last_saving(run));
 }
 
 void confirm_deleting(const std::string& what) {

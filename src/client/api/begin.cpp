@@ -46,7 +46,7 @@ Transaction Run::begin(VersionId version, const Participant& given, const WriteO
   handle_->context->session.require_cluster("writing a version");
   const Participant me = handle_->completed(given);
   commit::Report report = handle_->report_of(me);
-  report.source = handle_->context->last_opened(name());
+  handle_->context->add_opened(report);
   return Transaction(admit(*handle_, report, version, me, options));
 }
 
@@ -64,9 +64,8 @@ Transaction Run::begin_next(const Participant& given, WriteOptions options) cons
   if (me.ranks == 1) lone.lock();
   const VersionId begun = context.begun.highest(name(), me);
   commit::Report report = handle_->report_of(me);
-  report.source = context.last_opened(name());
-  if (options.step)
-    report.next_step = {*options.step, options.history, context.highest_opened(name()), begun};
+  if (options.step) report.next_step = {.step = *options.step, .history = options.history, .begun = begun};
+  context.add_opened(report);
 
   // The run is claimed only as the version opens, so that a call which is refused fences nobody.
   const commit::query::NextId question{name(),       me.job, me.attempt, me.ranks,

@@ -63,7 +63,7 @@ commit::Report RunHandle::report_of(const Participant& me) const {
 }
 
 std::shared_ptr<VersionReader> RunHandle::reader_of(const commit::Record& record, bool restarting) const {
-  context->note_opened(name, record.version);
+  context->note_opened(name, record);
   return make_process_owned<VersionReader>(context, record, restarting);
 }
 

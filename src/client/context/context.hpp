@@ -37,10 +37,9 @@ class Context : public std::enable_shared_from_this<Context> {
   /// Threads of a lone rank must not be given one ID, so each holds this while it begins a version.
   Turns& lone_begin(const std::string& run);
 
-  /// The highest version of the run that has been opened through this Store. A save may continue it.
-  std::optional<VersionId> highest_opened(const std::string& run);
-  std::optional<commit::Source> last_opened(const std::string& run);
-  void note_opened(const std::string& run, VersionId version);
+  /// Adds what this Store has opened of the report's run. A save may continue that.
+  void add_opened(commit::Report& report);
+  void note_opened(const std::string& run, const commit::Record& record);
   void note_begun(const std::string& run, VersionId version);
   void forget_opened(const std::string& run);
 
@@ -79,6 +78,8 @@ class Context : public std::enable_shared_from_this<Context> {
   struct Opened {
     std::optional<VersionId> highest;
     std::optional<commit::Source> last;
+    TxnId highest_txn = TxnId::none;
+    TxnId last_txn = TxnId::none;
   };
   std::map<std::string, Opened> opened_;
 };

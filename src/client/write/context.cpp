@@ -87,20 +87,24 @@ Turns& Context::lone_begin(const std::string& run) {
       .first->second;
 }
 
-std::optional<VersionId> Context::highest_opened(const std::string& run) {
+void Context::add_opened(commit::Report& report) {
   const std::lock_guard lock(mutex_);
-  return opened_[run].highest;
+  const Opened& opened = opened_[report.run];
+  report.source = opened.last;
+  report.source_txn = opened.last_txn;
+  if (!report.next_step) return;
+  report.next_step->opened = opened.highest;
+  report.next_step->opened_txn = opened.highest_txn;
 }
 
-std::optional<commit::Source> Context::last_opened(const std::string& run) {
-  const std::lock_guard lock(mutex_);
-  return opened_[run].last;
-}
-
-void Context::note_opened(const std::string& run, VersionId version) {
+void Context::note_opened(const std::string& run, const commit::Record& record) {
   const std::lock_guard lock(mutex_);
   Opened& opened = opened_[run];
-  opened = {std::max(opened.highest.value_or(0), version), commit::Source{version}};
+  opened.last = commit::Source{record.version};
+  opened.last_txn = record.txn;
+  if (record.version < opened.highest) return;
+  opened.highest = record.version;
+  opened.highest_txn = record.txn;
 }
 
 void Context::note_begun(const std::string& run, VersionId version) {

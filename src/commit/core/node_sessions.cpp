@@ -53,6 +53,7 @@ NodeSessions::Arrival NodeSessions::arrive(const Batch& batch, Millis now) {
     if (use_of(node.facts) != use_of(*batch.facts)) ++resizings_;
     const bool verdict = batch.facts->slow != node.facts.slow;
     node.facts = *batch.facts;
+    if (now - usual_at_ >= timing::node_beat || (starts && !usual_clock_)) compare_clocks();
     if (now - usual_at_ >= timing::node_beat || verdict) {
       const LiveFacts live = live_facts();
       usual_ = usual_paces(live);
@@ -70,6 +71,15 @@ NodeSessions::Arrival NodeSessions::arrive(const Batch& batch, Millis now) {
   }
   if (map_.up(batch.node)) node.last_up = now;
   return starts ? Arrival::new_session : Arrival::next;
+}
+
+void NodeSessions::compare_clocks() {
+  std::vector<Millis> clocks;
+  for (const Node& node : nodes_) {
+    if (node.connected && node.facts.wall > 0ms) clocks.push_back(node.facts.wall);
+  }
+  std::ranges::sort(clocks);
+  if (clocks.size() >= 3) usual_clock_ = clocks[(clocks.size() - 1) / 2];
 }
 
 bool NodeSessions::disconnect(NodeId id, const SessionMark& mark) {

@@ -30,6 +30,8 @@ class NodeSessions {
   Millis last_up(NodeId node) const { return nodes_[node].last_up; }
   const ClusterMap& map() const { return map_; }
   const NodeFacts& facts(NodeId node) const { return nodes_[node].facts; }
+  /// The median of the nodes' clocks, a beat or two ago. Empty until three have told theirs.
+  std::optional<Millis> usual_clock() const { return usual_clock_; }
   std::vector<NodeId> up_nodes() const;
   /// Those that are up and not leaving.
   std::vector<NodeId> taking_nodes() const;
@@ -128,6 +130,7 @@ class NodeSessions {
   /// a step must not take time for each node.
   std::uint64_t shape() const { return map_.stamp.serial + upheavals_ + resizings_; }
   void refresh(NodeId node);
+  void compare_clocks();
   void set_stalled_node_aside();
   void avoid_nodes();
   LiveFacts live_facts() const;
@@ -149,6 +152,7 @@ class NodeSessions {
   Paces usual_;
   Shares shares_;
   Millis usual_at_{0};
+  std::optional<Millis> usual_clock_;
   bool any_slow_ = false;
   bool was_serving_ = false;
 };

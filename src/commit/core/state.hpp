@@ -55,15 +55,18 @@ struct CoordinatorState {
   Millis since(Millis moment) const { return moment > 0ms ? std::max(0ms, wall - moment) : 0ms; }
 
   /// Since 1970, for records that expire. No change to the host's clock in this term moves it.
-  Millis date() const { return took_office.value_or(0ms) + now; }
+  Millis steady_date() const { return took_office.value_or(0ms) + now; }
+  /// What ages are taken at. Neither a step of the clocks nor one wrong clock brings it forward.
+  Millis date() const { return clock_is_checked ? std::min(steady_date(), wall) : 0ms; }
 
   const Settings settings;
   bool uncompared = settings.cold_start;  ///< See doubts.hpp.
   bool need_not_compare = false;          ///< The operator has said so, or a node has stayed up since it was.
-  Millis wall{0};                         ///< Since 1970. It is only shown to users, and decides nothing.
+  Millis wall{0};                         ///< Since 1970. The nodes' median, if this host's is far from that.
   Millis now{0};                          ///< Since taking office, its own pauses apart.
   std::optional<Millis> took_office;      ///< By `wall`.
-  std::optional<Millis> last_persisted;   ///< When a version was, in this term.
+  bool clock_is_checked = false;
+  std::optional<Millis> last_persisted;  ///< When a version was, in this term.
   Ledger ledger;
   NodeSessions roster;
   TaskScheduler tasks;

@@ -7,6 +7,7 @@
 
 #include "commit/ledger/ancestry.hpp"
 #include "commit/ledger/groups.hpp"
+#include "commit/ledger/lives.hpp"
 #include "commit/ledger/survivors.hpp"
 
 namespace cairn::commit {
@@ -378,6 +379,7 @@ std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains) {
                         !remains.places.contains(record->txn);
     passed ? passed_over.push_back(record) : take(*record);
   }
+  bury_past_lives(remains.archived, remains.gap.has_value(), latest);
   if (remains.gap) allow_for_gap(remains, latest);
 
   // An ID is written again only by a catalog that has lost or forgotten its holder. A mended log repeats

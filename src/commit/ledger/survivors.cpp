@@ -97,8 +97,9 @@ std::vector<std::string> allow_for_lag(Ledger& ledger, const std::set<Credential
     if (!vouched || !vouched(std::string(rule_prefix) + name)) {
       rule.keep.reset();
       ruled.push_back(quote(name));
-    } else if (const Record* newest = newest_of(ledger, run); newest != nullptr && newest->published == 0) {
-      // It may have been saved under a wider rule, which the log had yet to get.
+    } else if (const Record* newest = newest_of(ledger, run);
+               newest != nullptr && (newest->published == 0 || rule.keep->keep_within > 0ms)) {
+      // It may have been saved under a wider rule, which the log had yet to get. And all of a backup is old.
       rule.spared_up_to = newest->version;
     }
     ledger.save(name, rule);

@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "commit/ledger/branch_check.hpp"
 #include "commit/ledger/deeds.hpp"
+#include "commit/ledger/lives.hpp"
 #include "commit/ledger/lookups.hpp"
 #include "commit/ledger/permission.hpp"
 #include "commit/ledger/run_names.hpp"
@@ -88,6 +89,7 @@ void Admission::consider(Party& party) {
   const TxnId known = report.writing ? report.writing->txn : TxnId::none;
   const auto checked = attempt([&] { check_report(report); });
   if (!checked.ok()) return refuse(party, checked.failure());
+  forget_deleted(ledger, party.report);
 
   if (report.gone && !report.left && party.admitted && report.job == ledger.run(report.run).record.owner)
     returns_by_[report.run] = state_.now + timing::return_grace;

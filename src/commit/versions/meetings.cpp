@@ -36,7 +36,7 @@ void make_room_for_meeting(CoordinatorState& state, const std::string& run) {
   const auto& records = state.ledger.run(run).meetings;
   // An earlier coordinator's clock may have been far from this one's, so a day must also pass in this term.
   for (auto next = records.begin(); next != records.end() && state.now > std::chrono::days(1);) {
-    if (const MeetingRecord& old = next++->second; state.date() - old.date > std::chrono::weeks(1))
+    if (const MeetingRecord& old = next++->second; state.steady_date() - old.date > std::chrono::weeks(1))
       state.ledger.drop(old);
   }
   const auto worth = [](const auto& entry) { return std::pair(entry.first.goes_back, entry.second.date); };
@@ -154,8 +154,8 @@ std::string Meetings::conclude(const Key& key, const Meeting& meeting, const std
   }
   make_room_for_meeting(state_, query.run);
   // Last, since a new coordinator that finds it takes the rest as done.
-  state_.ledger.save(
-      MeetingRecord{query.run, key.second, meeting.id, txn, state_.date(), state_.ledger.last_order()});
+  state_.ledger.save(MeetingRecord{query.run, key.second, meeting.id, txn, state_.steady_date(),
+                                   state_.ledger.last_order()});
   return "";
 }
 

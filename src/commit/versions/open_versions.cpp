@@ -6,6 +6,7 @@
 #include "commit/ledger/branch_check.hpp"
 #include "commit/ledger/deeds.hpp"
 #include "commit/ledger/lender.hpp"
+#include "commit/ledger/lives.hpp"
 #include "commit/ledger/parent_choice.hpp"
 #include "commit/protocol/nonces.hpp"
 #include "commit/protocol/timing.hpp"
@@ -151,7 +152,8 @@ TxnId OpenVersions::open(const Report& report, const BaseCheck& bases_are_safe) 
                 .order = state_.ledger.next_order(),
                 .step = writing.options.step,
                 .nonce_blocks = 1,
-                .origin = report.origin};
+                .origin = report.origin,
+                .life = life_of(state_.ledger, report.run)};
   if (const auto base = writing.options.base)
     record.base = {*base, state_.ledger.run(report.run).readable.at(*base)};
   if (writing.options.reuse > 0) {

@@ -174,6 +174,7 @@ commit::NodeFacts OutcomeHandler::facts() {
                           usage.out_of_space,
                           commit::notes_to_check(testimonies_),
                           damage_.committed};
+  facts.wall = std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch());
   facts.evicting = guard_.evicting();
   facts.evicting.free_bytes = usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
   return facts;

@@ -35,8 +35,21 @@ class Site : public testing::Test, public Rig {
     }
     store(ledger.take_changes());
     fail_over();
-    coordinator->set_wall_clock(epoch + 1s * count);
+    wall = epoch + 1s * count;
+    read_clocks();
     settle();
+  }
+
+  void read_clocks() {
+    for (NodeId node = 0; node < nodes; ++node) facts[node].wall = wall + (node == 0 ? own_error : 0ms);
+    coordinator->set_wall_clock(facts[0].wall);
+  }
+
+  void elapse(Millis time) {
+    for (const Millis end = wall + time; wall < end; pass(100ms)) {
+      read_clocks();
+      wall += 100ms;
+    }
   }
 
   /// With the entries from `first_lost` to before `next` gone.
@@ -65,6 +78,8 @@ class Site : public testing::Test, public Rig {
   const Grant ada{CredentialId{7}, "ada", Access::write, {"run"}};
   std::vector<LogPayload> entries{1};
   std::optional<std::uint64_t> found_gap;
+  Millis wall{0};
+  Millis own_error{0};  ///< Of the coordinator's clock.
 };
 
 TEST_F(Site, TheArchiveLosesADeletedRunsNewestVersionLast) {
@@ -94,11 +109,49 @@ TEST_F(Site, ACoordinatorThatFindsOnlyTheDecisionDeletesTheRun) {
 TEST_F(Site, ARuleTakesEachVersionAsItGrowsOldButTheNewest) {
   load(3);
   order(query::SetRule{"run", {Retention{.keep_within = 5s}, 1}});
-  pass(2500ms);
+  elapse(2500ms);
   for (const std::size_t left : {3, 2, 1, 1, 1}) {
     EXPECT_EQ(ask(query::Versions{"run"}).records.size(), left);
-    pass(1s);
+    elapse(1s);
   }
+}
+
+TEST_F(Site, NoWrongClockOrStepMakesVersionsOld) {
+  own_error = 100h;
+  load(3);
+  order(query::SetRule{"run", {Retention{.keep_within = 10s}, 1}});
+  elapse(2s);
+  own_error = -100h;
+  elapse(2s);
+  EXPECT_LT(abs(ask(query::Health{}).health.activity.now - wall), 1s);
+  own_error = 0h;
+  wall += 100h;
+  elapse(2s);
+  EXPECT_EQ(ask(query::Versions{"run"}).records.size(), 3);
+  elapse(5s);
+  EXPECT_EQ(ask(query::Versions{"run"}).records.size(), 1);
+}
+
+TEST_F(Site, ARuleByAgeSparesWhatABackupBringsBack) {
+  load(3);
+  order(query::SetRule{"run", {Retention{.keep_within = 1h}, 1}});
+  const Rule rule = recovered(remains()).run("run").rule;
+  EXPECT_TRUE(rule.keep);
+  EXPECT_EQ(rule.spared_up_to, 3);
+}
+
+TEST_F(Site, ALaterLifeEndsNoVersionThatWasSavedFromABackupSince) {
+  load(1);
+  Record successor = entries.at(1).records.at(0);
+  Record continued = successor;
+  successor.txn = make_txn(1, mix(9));
+  successor.life = 1;
+  continued.txn = make_txn(2, mix(2));
+  continued.version = 2;
+  const std::size_t lost = entries.size();
+  entries.insert(entries.end(), {{}, {.records = {successor, continued}}});
+  const Ledger ledger = recovered(remains(lost, lost + 1));
+  EXPECT_EQ(ledger.run("run").readable, (std::map<VersionId, TxnId>{{1, successor.txn}, {2, continued.txn}}));
 }
 
 TEST_F(Site, TheLogOfDeedsIsBounded) {

@@ -1,0 +1,19 @@
+// Once a run is deleted, its name and IDs may be another's. These keep the two apart.
+#pragma once
+
+#include "commit/ledger/ledger.hpp"
+#include "commit/protocol/messages.hpp"
+
+namespace cairn::commit {
+
+/// Record::life for the run's next version.
+std::uint32_t life_of(const Ledger& ledger, const std::string& run);
+
+/// Takes out of the report what its Store has opened of a deleted run.
+void forget_deleted(const Ledger& ledger, Report& report);
+
+/// For a recovery: buries the records of runs that the `logged` ones prove deleted, by a grave or a later
+/// life. Readable ones go only `over_gap`, which has then taken their prunes.
+void bury_past_lives(std::span<const Record> logged, bool over_gap, std::map<TxnId, Record>& records);
+
+}  // namespace cairn::commit

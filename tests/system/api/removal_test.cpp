@@ -1,0 +1,39 @@
+// Handles that outlive their run.
+#include <gmock/gmock.h>
+
+#include "api.hpp"
+#include "client/api/removal.hpp"
+#include "client/cluster/poll.hpp"
+
+namespace {
+
+class Removal : public Api {
+ protected:
+  static void save_step(const cairn::Run& into, std::int64_t step, const std::string& job = "reader") {
+    auto tx = into.begin_next({0, 1, job, 0, true}, {.step = step});
+    tx.put("state", noise(step, 1000));
+    tx.commit();
+  }
+
+  static cairn::Run another_job() { return cairn::Store::connect().run(run_name()); }
+};
+
+TEST_F(Removal, WhatAStoreHasOpenedOfADeletedRunDoesNotContinueTheNewOne) {
+  save_step(another_job(), 500, "old");
+  ASSERT_EQ(run.newest(), 1);
+  const cairn::Version old = run.open(1);
+  const auto remove = [&] { cairn::client::remove_planned(run, cairn::client::plan_removal(run, {})); };
+  ASSERT_TRUE(cairn::client::poll(3min, [&] { return cairn::attempt(remove).ok(); }));
+  save_step(another_job(), 10, "new");
+
+  EXPECT_THAT([&] { save_step(run, 600); },
+              testing::ThrowsMessage<cairn::Refused>(testing::HasSubstr("second history")));
+  EXPECT_THROW(run.wait_next(1, 1min), cairn::NotFound);
+  auto read = cairn::attempt([&] { return read_words(old, "state"); });
+  EXPECT_TRUE(read.code() == cairn::Errc::not_found || read.value() == noise(500, 1000));
+
+  EXPECT_EQ(read_words(run.open(1), "state"), noise(10, 1000));
+  save_step(run, 20);
+}
+
+}  // namespace
