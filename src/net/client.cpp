@@ -64,7 +64,7 @@ struct PendingCall {
   Instant deadline;
   Callback<Incoming> done;
   Buffer reply_place;
-  bool bulk_reply = false;
+  bool withdrawable = false;
 };
 
 class ClientConnection final : public Connection {
@@ -83,14 +83,14 @@ class ClientConnection final : public Connection {
 
   void call(std::uint64_t ticket, Outgoing request, PendingCall pending) {
     pending.reply_place = std::exchange(request.reply_place, {});
-    pending.bulk_reply = request.priority != Priority::small_read && request.body.empty();
+    pending.withdrawable = request.withdrawable;
     send(Kind::call, ticket, std::move(request));
     calls_.emplace(ticket, std::move(pending));
   }
 
   void abandon(std::uint64_t ticket, std::string_view why) {
     const auto call = calls_.find(ticket);
-    if (!withdraw(ticket) && call != calls_.end() && call->second.bulk_reply)
+    if (!withdraw(ticket) && call != calls_.end() && call->second.withdrawable)
       send(Kind::withdraw, ticket, {});
     answer(ticket, link_->problem(Errc::unavailable, why));
   }

@@ -1,5 +1,7 @@
 #include "net/network.hpp"
 
+#include <unistd.h>
+
 #include "base/threads.hpp"
 #include "net/client.hpp"
 #include "net/server.hpp"
@@ -52,7 +54,8 @@ std::shared_ptr<Channel> Network::connect_for_bulk(const Address& address, Chann
 std::shared_ptr<Channel> Network::share_on_host(const std::string& name, Millis open_for, ServerHooks server,
                                                 ChannelHooks hooks) {
   const auto derived = [&](const char* label) {
-    return hex_of(hmac_sha256(impl_->identity->credential.key, label + name));
+    return hex_of(
+        hmac_sha256(impl_->identity->credential.key, fmt::format("{}{}/{}", label, ::geteuid(), name)));
   };
   const auto identity = std::make_shared<const Identity>(derived("cairn host secret "), Tls::off);
   const Address address = on_this_host(derived("cairn host name "));

@@ -30,6 +30,8 @@ struct Outgoing {
   Priority priority = Priority::small_read;
   /// For a call: where a reply's body of just this size is put. If the call fails, that may still go on.
   Buffer reply_place;
+  /// For a call: if it is abandoned, the server is told to drop it.
+  bool withdrawable = false;
   std::shared_ptr<void> share;  ///< Of a budget that counts the head. It is released once that is sent.
 };
 
@@ -37,7 +39,8 @@ struct Incoming {
   std::uint16_t type = 0;
   std::string head;
   Buffer body;  ///< From Buffer::allocate, so it can go to disk as it is, or else a `reply_place`.
-  std::stop_token withdrawn;  ///< For a call: its client has given it up, and the answer will be dropped.
+  std::stop_token
+      withdrawn;  ///< For a call: its client has given it up or gone, so the answer will be dropped.
 };
 
 /// The client at the other end of an accepted connection. Sending to a closed one does nothing.
@@ -97,8 +100,7 @@ class Channel {
   /// A request or reply over the size limits gives Invalid. A timeout is noticed within 100 ms. `done` must
   /// not throw. Returns a ticket for cancel.
   virtual std::uint64_t call(Outgoing request, Millis timeout, Callback<Incoming> done) = 0;
-  /// Fails the call, and frees its request unless the socket has already taken a part of it. The server
-  /// is told to drop a bulk reply.
+  /// Fails the call, and frees its request unless the socket has already taken a part of it.
   virtual void abandon(std::uint64_t ticket, std::string why) = 0;
   void cancel(std::uint64_t ticket) { abandon(ticket, "the call was cancelled"); }
   /// May be lost. It is dropped if many are already queued. Throws Invalid if it is over the size limits.
@@ -149,8 +151,8 @@ class Network {
   /// The same for large replies. One thread cannot receive and decrypt them as fast as another uses them, so
   /// the first such channel starts a few more, if there are cores for them.
   std::shared_ptr<Channel> connect_for_bulk(const Address& address, ChannelHooks hooks);
-  /// Connects to the process that serves `name` to those on this host that have the same credential. If there
-  /// is none, this one first becomes it, and takes new connections for `open_for`.
+  /// Connects to the process that serves `name` to those on this host with the same user and credential. If
+  /// there is none, this one first becomes it, and takes new connections for `open_for`.
   std::shared_ptr<Channel> share_on_host(const std::string& name, Millis open_for, ServerHooks server,
                                          ChannelHooks hooks);
   /// Runs `work` on a network thread after `delay`, unless the network stops first. A client's timers keep to

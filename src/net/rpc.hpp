@@ -40,15 +40,16 @@ Message parse(const Incoming& in) {
 template <class Request>
 std::uint64_t call(Channel& channel, const Request& request, Millis timeout, Callback<ReplyOf<Request>> done,
                    std::vector<Buffer> body = {}, Buffer reply_place = {}) {
-  return channel.call(pack(request, std::move(body), std::move(reply_place)), timeout,
-                      [done = std::move(done)](Result<Incoming> got) {
-                        if (!got.ok()) return done(got.failure());
-                        if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
-                          done(std::move(got.value().body));
-                        } else {
-                          done(attempt([&] { return serial::decode<ReplyOf<Request>>(got.value().head); }));
-                        }
-                      });
+  Outgoing message = pack(request, std::move(body), std::move(reply_place));
+  message.withdrawable = std::is_same_v<ReplyOf<Request>, Buffer>;
+  return channel.call(std::move(message), timeout, [done = std::move(done)](Result<Incoming> got) {
+    if (!got.ok()) return done(got.failure());
+    if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
+      done(std::move(got.value().body));
+    } else {
+      done(attempt([&] { return serial::decode<ReplyOf<Request>>(got.value().head); }));
+    }
+  });
 }
 
 /// Starts a call whose result a thread outside the network will wait for.

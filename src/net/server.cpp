@@ -215,6 +215,7 @@ void ServerConnection::on_ended(const Status&) {
   end_wait();
   head_share_.reset();
   body_turn_.reset();
+  for (auto& [call, work] : in_work_) work.request_stop();
   replies_ = {};
   if (trusted() && server_->hooks.on_close) server_->hooks.on_close(handle_->id(), closing());
 }

@@ -14,7 +14,7 @@
 #include <boost/asio/post.hpp>
 #include <cstring>
 
-#include "base/file.hpp"
+#include "base/unshared_descriptor.hpp"
 
 namespace cairn::net {
 namespace {
@@ -71,11 +71,37 @@ Descriptor open_on_host(const auto& call, const Address& address) {
   sockaddr_un name{.sun_family = AF_UNIX};
   const std::size_t length = address.host.copy(name.sun_path + 1, sizeof name.sun_path - 1, 1);
   Descriptor opened(::socket(AF_UNIX, SOCK_STREAM | socket_flags, 0));
-  if (call(opened.get(), reinterpret_cast<const sockaddr*>(&name),
-           offsetof(sockaddr_un, sun_path) + 1 + length) != 0)
+  if (!opened || call(opened.get(), reinterpret_cast<const sockaddr*>(&name),
+                      offsetof(sockaddr_un, sun_path) + 1 + length) != 0)
     return {};
   return opened;
 }
+
+ucred peer_of(int socket) {
+  ucred peer{.uid = static_cast<uid_t>(-1)};
+  socklen_t size = sizeof peer;
+  ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size);
+  return peer;
+}
+
+/// An abstract name has no permissions. Another user could prove nothing, but would cost time and memory.
+bool same_user(const Descriptor& socket) { return peer_of(socket.get()).uid == ::geteuid(); }
+
+/// Closes the socket in Asio's stead. A forked child's copy would make a process that has ended look paused.
+template <class Socket>
+class UnsharedSocket {
+ public:
+  explicit UnsharedSocket(Socket& socket)
+      : socket_(socket), descriptor_(Descriptor(socket.native_handle())) {}
+  ~UnsharedSocket() {
+    error_code never;
+    socket_.release(never);
+  }
+
+ private:
+  Socket& socket_;
+  UnsharedDescriptor descriptor_;
+};
 
 /// Asio owns the descriptor afterwards, unless this fails.
 template <class Socket>
@@ -89,10 +115,11 @@ error_code assign(Socket& socket, const tcp& protocol, Descriptor opened) {
 class TcpStream final : public Stream {
  public:
   /// Asio only waits for the socket, so it need not know that one is `on_host`.
-  TcpStream(tcp::socket socket, bool on_host) : socket_(std::move(socket)), on_host_(on_host) {
+  TcpStream(tcp::socket socket, bool on_host) : socket_(std::move(socket)) {
     constexpr int probes = 3;
     const int number = socket_.native_handle();
     if (on_host) {
+      on_host_.emplace(socket_);
       set_option(number, SOL_SOCKET, SO_SNDBUF, tuning::first_receive_bytes);
       return;
     }
@@ -197,9 +224,7 @@ class TcpStream final : public Stream {
 
   /// Proofs are tied to these, so a third process that has taken the name cannot pass them on.
   Ends processes() {
-    ucred peer{};
-    socklen_t size = sizeof peer;
-    ::getsockopt(socket_.native_handle(), SOL_SOCKET, SO_PEERCRED, &peer, &size);
+    const ucred peer = peer_of(socket_.native_handle());
     return {
         {fmt::format("{}/{}", ::geteuid(), ::getpid())}, {fmt::format("{}/{}", peer.uid, peer.pid)}, true};
   }
@@ -227,7 +252,7 @@ class TcpStream final : public Stream {
   }
 
   tcp::socket socket_;
-  const bool on_host_;
+  std::optional<UnsharedSocket<tcp::socket>> on_host_;
   std::optional<timespec> arrived_;
   int low_water_mark_ = 1;
   bool more_follows_ = false;
@@ -263,7 +288,9 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     asio::post(socket_.get_executor(), [weak = weak_from_this(), address] {
       const auto self = weak.lock();
       if (!self) return;
-      if (const error_code error = assign(self->socket_, tcp::v4(), open_on_host(::connect, address)))
+      Descriptor opened = open_on_host(::connect, address);
+      if (opened && !same_user(opened)) return self->try_next(asio::error::access_denied);
+      if (const error_code error = assign(self->socket_, tcp::v4(), std::move(opened)))
         return self->try_next(error);
       self->succeed(true);
     });
@@ -312,6 +339,7 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
   void start(Descriptor listening) {
     require(!assign(acceptor_.emplace(loop_.context()), protocol_, std::move(listening)),
             "epoll takes a listening socket");
+    if (on_host_) unshared_.emplace(*acceptor_);
     loop_.adopt(shared_from_this());
     accept();
   }
@@ -323,7 +351,10 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
     });
   }
 
-  void stop() override { acceptor_.reset(); }
+  void stop() override {
+    unshared_.reset();
+    acceptor_.reset();
+  }
   bool tick() override {
     accept();
     return false;
@@ -345,6 +376,7 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
   }
 
   void hand_over(const std::shared_ptr<Descriptor>& accepted) {
+    if (on_host_ && !same_user(*accepted)) return;
     // Only servers set this: a client that is held back may rightly see no room for longer.
     set_option(accepted->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, Millis(2 * tuning::keepalive).count());
     const bool express = is_express(accepted->get());
@@ -364,6 +396,7 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
   bool on_host_;
   OnAccept on_accept_;
   std::optional<tcp::acceptor> acceptor_;
+  std::optional<UnsharedSocket<tcp::acceptor>> unshared_;
 };
 
 tcp::endpoint resolve_now(const Address& address) {

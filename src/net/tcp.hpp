@@ -20,6 +20,7 @@ using OnAccept = std::function<void(const std::shared_ptr<Loop>&, std::unique_pt
 std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, OnAccept on_accept);
 
 /// An abstract socket, which no network carries and the kernel frees with its process. `dial` takes it too.
+/// Neither end talks to another user.
 Address on_this_host(const std::string& name);
 /// Accepts connections at such an address for a time. If it is taken, this does nothing, and makes no server.
 void accept_on_host(const Address& address, Loops& loops, Millis time,

@@ -8,13 +8,17 @@ namespace cairn::client {
 namespace {
 
 /// The rest waits here, where it can be withdrawn, and a slow node cannot take all the memory.
-constexpr std::size_t proxied_bytes_per_node = 2 * MiB;
-constexpr std::size_t proxied_bytes = 32 * MiB;
+constexpr std::size_t nodes_that_fill_a_proxy = 16;
 /// A restart's ranks have all had their turns by then. A later job finds a proxy of its own.
 constexpr Millis proxy_open_for = 30s;
 
 /// It has one thread, and does about half of the work for each byte.
 constexpr unsigned cores_per_proxy = 2;
+
+/// What a node is to blame for comes back as one of these. Any other failure is the proxy's own.
+constexpr bool from_node(Errc code) {
+  return code == Errc::not_found || code == Errc::corrupt || code == Errc::io;
+}
 
 struct ReadByProxy {
   static constexpr std::uint16_t type = 1;
@@ -26,7 +30,8 @@ struct ReadByProxy {
 
 class ProxyService : public std::enable_shared_from_this<ProxyService> {
  public:
-  explicit ProxyService(Links& links) : links_(links) {}
+  ProxyService(Links& links, std::size_t memory_bytes)
+      : links_(links), bytes_per_node_(memory_bytes / nodes_that_fill_a_proxy), memory_(memory_bytes) {}
 
   void serve(const ReadByProxy& request, const net::Call<ReadByProxy>& call) {
     line_of(request.node)
@@ -40,7 +45,7 @@ class ProxyService : public std::enable_shared_from_this<ProxyService> {
  private:
   Budget& line_of(NodeId node) {
     const std::lock_guard lock(mutex_);
-    return lines_.try_emplace(node, proxied_bytes_per_node).first->second;
+    return lines_.try_emplace(node, bytes_per_node_).first->second;
   }
 
   void pass_on(const ReadByProxy& request, const net::Call<ReadByProxy>& call, const Budget::Share& turn,
@@ -48,31 +53,33 @@ class ProxyService : public std::enable_shared_from_this<ProxyService> {
     if (call.withdrawn.stop_requested()) return;
     // Those in line must not find that out one after another.
     if (request.node >= links_.size() || links_.reach(request.node) != Reach::open)
-      return call.reply(failure(Errc::unavailable, "node {} cannot be reached", request.node));
+      return call.reply(failure(Errc::io, "node {} cannot be reached", request.node));
     links_.call(
         request.node, Lane::bulk_read, request.read, {.silence = request.silence},
         [turn, memory, reply = call.reply](Result<Buffer> bytes) {
-          bytes.ok() ? reply(bytes.value().holding(memory)) : reply(bytes.failure());
+          if (bytes.ok()) return reply(bytes.value().holding(memory));
+          reply(Status{from_node(bytes.code()) ? bytes.code() : Errc::io, bytes.failure().message});
         },
         {}, {}, call.withdrawn);
   }
 
   Links& links_;
-  Budget memory_{proxied_bytes};
+  const std::size_t bytes_per_node_;
+  Budget memory_;
   std::mutex mutex_;
   std::map<NodeId, Budget> lines_;
 };
 
 }  // namespace
 
-HostProxy::HostProxy(Links& links, TxnId version) : links_(links) {
+HostProxy::HostProxy(Links& links, TxnId version, std::size_t memory_bytes) : links_(links) {
   net::Router router;
-  router.on_call<ReadByProxy>(std::bind_front(&ProxyService::serve, std::make_shared<ProxyService>(links)));
+  router.on_call<ReadByProxy>(
+      std::bind_front(&ProxyService::serve, std::make_shared<ProxyService>(links, memory_bytes)));
   channel_ = links.network().share_on_host(
       fmt::format("{:x}/{:x}/{}", static_cast<std::uint64_t>(version), hash_of_usable_cores(),
                   mix(::getpid()) % divide_up(usable_cores(), cores_per_proxy)),
-      proxy_open_for, {.on_message = std::bind_front(&net::Router::route, router)},
-      {.on_broken = [broken = broken_](const Status&) { *broken = true; }});
+      proxy_open_for, {.on_message = std::bind_front(&net::Router::route, router)}, {});
 }
 
 std::future<Result<Buffer>> HostProxy::start(NodeId node, const protocol::ReadShard& request, Wait wait,
@@ -80,9 +87,10 @@ std::future<Result<Buffer>> HostProxy::start(NodeId node, const protocol::ReadSh
   const auto promise = std::make_shared<std::promise<Result<Buffer>>>();
   auto reply = promise->get_future();
   const auto cancel = std::make_shared<net::CancelOnStop>();
-  const auto done = [promise, cancel, node, &times = links_.bulk_replies(),
+  const auto done = [promise, cancel, stop, broken = broken_, node, &times = links_.bulk_replies(),
                      asked = links_.bulk_replies().began(node)](Result<Buffer> bytes) {
     times.ended(node, asked, bytes.ok());
+    if (!bytes.ok() && !from_node(bytes.code()) && !stop.stop_requested()) *broken = true;
     promise->set_value(std::move(bytes));
   };
   cancel->arm(stop, channel_,

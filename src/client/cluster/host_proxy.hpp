@@ -1,8 +1,8 @@
 // A rank that restarts a few megabytes wants one shard from each of dozens of nodes, and a handshake costs a
 // node as much as that shard. So where ranks far outnumber their cores, one of them reads for the rest.
 //
-// It serves only processes with its own credential, and only their first tries. They check every byte, and
-// after any failure ask the nodes themselves. See journal/restart-at-scale.md.
+// It serves only processes with its own user and credential, and only their first tries. They check every
+// byte, and after any failure ask the nodes themselves. See journal/restart-at-scale.md.
 #pragma once
 
 #include "client/cluster/links.hpp"
@@ -14,10 +14,11 @@ namespace cairn::client {
 class HostProxy {
  public:
   /// Reaches the proxy of those who read this version on the same cores. If there is none, this process
-  /// becomes it, and stays so after this object has gone.
-  HostProxy(Links& links, TxnId version);
+  /// becomes it, and stays so after this object has gone. It then holds up to `memory_bytes` for them.
+  HostProxy(Links& links, TxnId version, std::size_t memory_bytes);
 
-  /// False for good once the proxy has ended, or has been silent for seconds.
+  /// False for good once the proxy has ended, or has been silent for seconds, and before a call fails of
+  /// that.
   bool usable() const { return !*broken_; }
   /// Like Links::start on the lane for bulk reads.
   std::future<Result<Buffer>> start(NodeId node, const protocol::ReadShard& request, Wait wait,

@@ -276,7 +276,7 @@ void FrameReads::run() {
   format::SegmentRef hinted;
   std::size_t outstanding = 0;
   RecentBytes consumed(1s);
-  commit::MapStamp map = setup_.reader.map_stamp();
+  auto ways = setup_.reader.ways();
   const auto take = [&]() -> const Range& {
     auto cut = setup_.early.covering(frame_of(rest.front())).empty() ? worth_cutting(rest) : std::nullopt;
     Range next = cut ? std::move(*cut) : coalesce(rest);
@@ -344,8 +344,7 @@ void FrameReads::run() {
       hinted = {};
       std::ranges::for_each(ahead, hint);
     }
-    if (const commit::MapStamp latest = setup_.reader.map_stamp(); std::exchange(map, latest) != latest)
-      redirect();
+    if (const auto latest = setup_.reader.ways(); std::exchange(ways, latest) != latest) redirect();
     while (!rest.empty() && (lead_is_short() || span_goes_on())) hint(take());
     if (rest.empty() && unnoted) setup_.ahead.note(*std::exchange(unnoted, std::nullopt));
     const Range& range = first.range;

@@ -162,7 +162,7 @@ FrameReads VersionReader::new_reads(FrameReads::Staging staging, unsigned sharer
   const auto take_turn = [this] {
     HostTurn turn(context_->session.network, HostTurn::Work::reading, txn_, check_interrupt);
     if (!turn.granted()) turns_stuck_ = true;
-    if (turn.crowded()) segments_.share_connections();
+    if (turn.crowded()) segments_.share_connections(context_->options.memory_bytes / 2);
     return turn;
   };
   return FrameReads(

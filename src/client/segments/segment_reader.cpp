@@ -85,9 +85,16 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
   return pending;
 }
 
-void SegmentReader::share_connections() {
+void SegmentReader::share_connections(std::size_t memory_bytes) {
   const std::lock_guard lock(mutex_);
-  if (!proxy_ && !session_.archive) proxy_ = std::make_shared<HostProxy>(session_.links, version_);
+  if (!proxy_ && !session_.archive)
+    proxy_ = std::make_shared<HostProxy>(session_.links, version_, memory_bytes);
+}
+
+std::pair<commit::MapStamp, bool> SegmentReader::ways() {
+  const commit::MapStamp stamp = session_.links.map()->stamp;
+  const std::lock_guard lock(mutex_);
+  return {stamp, proxy_ && proxy_->usable()};
 }
 
 std::shared_ptr<HostProxy> SegmentReader::proxy_for(std::size_t bytes) {

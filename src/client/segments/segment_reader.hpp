@@ -42,8 +42,9 @@ class SegmentReader {
   }
   /// Names the version that is being read, so that a failure speaks of it and not of its base.
   void set_version(TxnId txn) { version_ = txn; }
-  /// From now on, bulk reads first try the connections of another of this host's ranks.
-  void share_connections();
+  /// From now on, bulk reads first try the connections of another of this host's ranks. If it is this one, it
+  /// holds up to `memory_bytes` for them.
+  void share_connections(std::size_t memory_bytes);
   /// `range` is whole frames.
   Pending start(const format::FrameRef& range, const ReadMode& mode);
   /// Throws Unavailable, Lost or Corrupt.
@@ -54,8 +55,8 @@ class SegmentReader {
   /// Starts the read anew if it asked the buffer for a version that has since proved to be evicted, or a node
   /// that has since proved slow.
   void redirect(Pending& pending);
-  /// Changes when a node may have.
-  commit::MapStamp map_stamp() const { return session_.links.map()->stamp; }
+  /// Changes when a node may have, or the proxy.
+  std::pair<commit::MapStamp, bool> ways();
   /// Has the owner of an evicted segment stage it, if there is room. Waits for nothing.
   void read_ahead(const format::SegmentRef& segment);
   /// Whether the last reads of its segments found them only in the archive.

@@ -35,6 +35,14 @@ ShardFetch::Span ShardFetch::Span::with(const Span& other) const {
   return {std::min(begin, other.begin), std::max(end, other.end)};
 }
 
+bool ShardFetch::Request::take_bytes() {
+  if (reply.valid() && reply.wait_for(0ms) == std::future_status::ready) {
+    if (Result<Buffer> got = reply.get(); got.ok() && got.value().size() == asked.end - asked.begin)
+      bytes = std::move(got.value());
+  }
+  return !bytes.empty();
+}
+
 ShardFetch::ShardFetch(Links& links, const format::FrameRef& range, const FetchOptions& options)
     : links_(links),
       range_(range),
@@ -80,7 +88,22 @@ bool ShardFetch::stop_avoiding() {
   return true;
 }
 
+bool ShardFetch::leave_proxy() {
+  if (!options_.proxy || options_.proxy->usable()) return false;
+  options_.proxy.reset();
+  straggler_.reset();
+  hedged_ = false;
+  for (Shard& shard : shards_) {
+    shard.before_race.reset();
+    if (!shard.ever_asked || shard.take_bytes()) continue;
+    static_cast<Request&>(shard) = {};
+    shard.failure = {};
+  }
+  return true;
+}
+
 bool ShardFetch::plan() {
+  leave_proxy();
   const Span rebuilt = missing();
   const std::uint32_t needed = rebuilt.empty() ? 0 : range_.segment.placement.data_shards();
   if (std::ranges::count_if(shards_, [](const Shard& shard) { return !shard.out(); }) < needed)
@@ -115,7 +138,8 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
   const Wait wait{.silence = options_.silence};
   const std::stop_token stop = shard.call->get_token();
   const Buffer place = placed ? whole_.slice(start, request.length) : Buffer();
-  shard.reply = options_.proxy ? options_.proxy->start(node, request, wait, place, stop)
+  shard.reply = options_.proxy && options_.proxy->usable()
+                    ? options_.proxy->start(node, request, wait, place, stop)
                 : options_.priority == Priority::background
                     ? links_.pull(node, request, request.length, wait, place, stop)
                     : links_.start(node, lane_for(options_.priority), request, wait, {}, place, stop);
@@ -140,7 +164,8 @@ bool ShardFetch::avoid_slow() {
 }
 
 void ShardFetch::steer() {
-  if (avoid_slow()) plan();
+  const bool left = leave_proxy();
+  if (avoid_slow() || left) plan();
 }
 
 // A node that lives but whose disk hangs or crawls gives signs of life, so silence does not find it.
@@ -180,12 +205,10 @@ bool ShardFetch::straggler_wins() {
   Shard& late = shards_[*straggler_];
   if (!late.avoided || !late.reply.valid() || !ready_within(late.reply, 0ms)) return false;
   straggler_.reset();
-  Result<Buffer> reply = late.reply.get();
-  if (!reply.ok() || reply.value().size() != late.asked.end - late.asked.begin) {
+  if (!late.take_bytes()) {
     late.asked = {};
     return false;
   }
-  late.bytes = std::move(reply.value());
   late.avoided = false;
   for (Shard& shard : shards_) {
     if (shard.before_race && shard.awaited()) static_cast<Request&>(shard) = std::move(*shard.before_race);

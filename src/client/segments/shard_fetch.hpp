@@ -12,7 +12,7 @@ struct FetchOptions {
   bool verify = false;
   bool may_redirect = false;
   Millis silence = silence_grace;
-  std::shared_ptr<HostProxy> proxy;  ///< If set, the requests go through it.
+  std::shared_ptr<HostProxy> proxy;  ///< If set, the requests go through it while it works.
 };
 
 constexpr Lane lane_for(Priority priority) {
@@ -34,7 +34,8 @@ class ShardFetch {
   /// nodes that answered prove that too few shards are left, with Corrupt if no set of them is right, and
   /// otherwise with Unavailable.
   Result<Buffer> finish();
-  /// Reads around the nodes that a newer map calls slow or down. Waits for nothing.
+  /// Reads around the nodes that a newer map calls slow or down, and a proxy that has failed. Waits for
+  /// nothing.
   void steer();
   /// Whether any node had a shard of the segment.
   bool found_any() const;
@@ -59,6 +60,9 @@ class ShardFetch {
     std::future<Result<Buffer>> reply;
     std::unique_ptr<std::stop_source, Withdraw> call;
     Buffer bytes;
+
+    /// Whether they have come. Any other reply that has come is lost.
+    bool take_bytes();
   };
   struct Shard : Request {
     Span wanted;
@@ -76,6 +80,8 @@ class ShardFetch {
 
   /// The span that must be rebuilt from other shards.
   Span missing() const;
+  /// If the proxy has failed, forgets all that it has not brought, and returns true.
+  bool leave_proxy();
   /// Asks for whatever is still needed. False if that cannot be enough.
   bool plan();
   void ask(std::uint32_t index, Span span);
@@ -98,7 +104,7 @@ class ShardFetch {
 
   Links& links_;
   const format::FrameRef range_;
-  const FetchOptions options_;
+  FetchOptions options_;
   const std::shared_ptr<const commit::ClusterMap> map_;
   std::vector<Shard> shards_;
   Buffer whole_;  ///< If the range lies in several shards, their replies arrive here, side by side.

@@ -37,8 +37,9 @@ class Fetch : public testing::Test {
     for (NodeId node = 0; node <= spare; ++node) {
       net::Router router;
       router.on_call<protocol::ReadShard>([this, node](const auto& request, auto call) {
-        if (replies[node] == Reply::none) held[node].put(call);
-        serve(node, request, std::move(call.reply));
+        if (const auto last = readers[node].exchange(call.peer); last != 0 && last != call.peer)
+          second_reader = true;
+        serve(node, request, call);
       });
       const net::ServerHooks hooks{.on_message = std::bind_front(&net::Router::route, router),
                                    .admit = [this, node](CredentialId) { ++connections[node]; }};
@@ -47,7 +48,8 @@ class Fetch : public testing::Test {
     return listening;
   }
 
-  void serve(NodeId node, const protocol::ReadShard& request, Callback<Buffer> reply) {
+  void serve(NodeId node, const protocol::ReadShard& request, const net::Call<protocol::ReadShard>& call) {
+    const Callback<Buffer>& reply = call.reply;
     asked_bytes[node] += request.length;
     const Reply kind = replies[node];
     switch (kind) {
@@ -69,7 +71,7 @@ class Fetch : public testing::Test {
       case Reply::redirect:
         return reply(Buffer());
       case Reply::none:
-        return;
+        return held[node].put(call);
     }
   }
 
@@ -107,6 +109,8 @@ class Fetch : public testing::Test {
   std::array<std::atomic<Reply>, spare + 1> replies{};
   std::array<std::atomic<std::uint32_t>, spare + 1> asked_bytes{};
   std::array<std::atomic<int>, spare + 1> connections{};
+  std::array<std::atomic<std::uint64_t>, spare + 1> readers{};
+  std::atomic<bool> second_reader = false;  ///< A node has been asked for shards on two connections.
   std::array<net::test::Mailbox<net::Call<protocol::ReadShard>>, spare + 1> held;
   commit::ClusterMap map{.nodes = std::vector<commit::NodeView>(spare + 1, {.up = true})};
   net::Network network{net::test::secret, 2};
@@ -222,19 +226,97 @@ TEST_F(Fetch, AStragglerThatLosesIsWithdrawn) {
   EXPECT_TRUE(net::test::eventually([&] { return call.withdrawn.stop_requested(); }));
 }
 
-TEST_F(Fetch, AProxysConnectionsServeItsHostUntilItEnds) {
+/// Another rank has come first, and is the host's proxy.
+class ProxiedFetch : public Fetch {
+ protected:
+  ProxiedFetch() { proxy = std::make_shared<HostProxy>(links, version, 32 * MiB); }
+  ~ProxiedFetch() override { first_network.stop(); }
+
+  static constexpr std::size_t memory_bytes = MiB;
   const TxnId version{random_u64()};
   net::Network first_network{net::test::secret, 1};
   Links first_links{first_network, addresses};
-  proxy = std::make_shared<HostProxy>(first_links, version);
-  EXPECT_TRUE(reads(0, length));
-  proxy = std::make_shared<HostProxy>(links, version);
+  const HostProxy first{first_links, version, memory_bytes};
+};
+
+TEST_F(ProxiedFetch, NodesSeeOnlyTheProxysConnections) {
+  first_links.adopt(map);
+  EXPECT_TRUE(ShardFetch(first_links, {segment, 0, length}, {.silence = net::test::long_wait}).finish().ok());
   replies[2] = Reply::missing;
   EXPECT_TRUE(reads(7, length - 9));
-  EXPECT_THAT(std::vector<int>(connections.begin(), connections.end()), testing::Each(testing::Le(1)));
+  EXPECT_FALSE(second_reader);
+}
+
+TEST_F(ProxiedFetch, ARedirectAndAnEvictionPassThrough) {
+  replies[0] = Reply::redirect;
+  EXPECT_TRUE(start(0, 100).finish().value().empty());
+  for (auto& reply : replies) reply = Reply::missing;
+  EXPECT_EQ(start(0, length).finish().code(), Errc::not_found);
+}
+
+TEST_F(ProxiedFetch, ANodesFailureIsNotTheProxys) {
+  replies[1] = Reply::busy;
+  EXPECT_TRUE(reads(0, length));
+  EXPECT_TRUE(proxy->usable());
+}
+
+TEST_F(ProxiedFetch, ADroppedOneIsWithdrawnAtTheNode) {
+  replies[0] = Reply::none;
+  std::optional<ShardFetch> fetch = start(0, shard_bytes);
+  const auto call = held[0].take();
+  fetch.reset();
+  EXPECT_TRUE(net::test::eventually([&] { return call.withdrawn.stop_requested(); }));
+}
+
+TEST_F(ProxiedFetch, OneNodeTakesOnlyItsPartOfTheProxysMemory) {
+  replies[0] = Reply::none;
+  std::optional<ShardFetch> ahead = start(0, shard_bytes);
+  const auto call = held[0].take();
+  start(1, shard_bytes - 1);
+  ShardFetch behind = start(2, shard_bytes - 2);
+  EXPECT_TRUE(reads(shard_bytes, shard_bytes));
+  EXPECT_EQ(held[0].size(), 0U);
+  replies[0] = Reply::bytes;
+  ahead.reset();
+  EXPECT_TRUE(behind.finish().ok());
+  EXPECT_EQ(take_asked_bytes()[0], 2 * shard_bytes - 2);
+}
+
+TEST_F(ProxiedFetch, ThoseOfARankThatHasGoneAreWithdrawnAtTheNode) {
+  replies[0] = Reply::none;
+  (void)proxy->start(0, {segment.shard(0), 0, shard_bytes, Priority::checkpoint},
+                     {.silence = 10 * net::test::long_wait}, {}, {});
+  const auto call = held[0].take();
+  proxy.reset();
+  EXPECT_TRUE(net::test::eventually([&] { return call.withdrawn.stop_requested(); }));
+}
+
+TEST_F(ProxiedFetch, ItAsksTheNodesItselfOnceTheProxyHasEnded) {
+  for (auto& reply : replies) reply = Reply::none;
+  ShardFetch fetch = start(0, length);
+  const std::array calls{held[0].take(), held[1].take(), held[2].take(), held[3].take()};
   first_network.stop();
-  EXPECT_EQ(start(0, length).finish().code(), Errc::unavailable);
-  EXPECT_TRUE(net::test::eventually([&] { return !proxy->usable(); }));
+  ASSERT_TRUE(net::test::eventually([&] { return !proxy->usable(); }));
+  // Those that wait behind another must not ask one after another.
+  fetch.steer();
+  for (NodeId node = 0; node < calls.size(); ++node)
+    held[node].take().reply(
+        Buffer::copy_of(shards[node].slice(0, std::min(shard_bytes, length - node * shard_bytes))));
+  EXPECT_TRUE(text_of(fetch.finish().value()) == text_of(whole));
+}
+
+TEST_F(ProxiedFetch, APausedProxyIsNotAskedForStandIns) {
+  std::promise<void> paused;
+  std::promise<void> resume;
+  first_network.schedule(0ms, [&paused, resumed = resume.get_future().share()] {
+    paused.set_value();
+    resumed.wait();
+  });
+  paused.get_future().wait();
+  std::array fetches{start(0, 100), start(100, 100), start(200, 100)};
+  for (ShardFetch& fetch : fetches) EXPECT_EQ(fetch.finish().code(), Errc::ok);
+  resume.set_value();
+  first_network.stop();
 }
 
 TEST_F(Fetch, ANodeThoughtToBeDownIsALastResort) {

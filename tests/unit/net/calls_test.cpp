@@ -46,7 +46,7 @@ TEST_F(Calls, ManyThreadsShareChannelsAndASmallBudget) {
 }
 
 TEST_F(Calls, AWithdrawnBulkReplyIsNotSent) {
-  auto call = start_call(*channel, {.type = keep, .priority = Priority::checkpoint});
+  auto call = start_call(*channel, {.type = keep, .withdrawable = true});
   const Kept served = kept.take();
   EXPECT_FALSE(served.message.withdrawn.stop_requested());
   channel->cancel(call.ticket);
