@@ -110,3 +110,11 @@ the coordinator, had cost 36.6 s. Six versions still awaited repair 18 s after t
 **The loop could not be shown.** With its objects in memory and a cap of 800 MB/s, the stand-in's machine took in only 110 to 210 MB/s, and lost 40% of its CPU time to its host.
 No machine moved over 340 MB/s in any job, and its disk wrote 350. So one machine cannot stand in for the archive here, and the earlier 200 to 250 MB/s were most likely its limit too.
 Whether the stand-in's smaller socket buffers cost some of that rate is not known. The run met its time limit in its ninth version.
+
+## On real machines again
+
+**The questions, written before the run.** Since then came [shares by speed](shares-by-speed.md), the [early index](early-index.md) and [one reader for a crowded host](restart-at-scale.md). They were tried on at most 32 real nodes.
+
+1. Do they hold with 64 nodes and 8,000 ranks, for which the goals are stated? The meeting and the commit grow with the ranks, and the tail with the count of nodes.
+2. With the archive on twelve machines (`bench/archive_router.py`), does the lab's loop run at 95% of its rate?
+3. What do two dead nodes cost now, and how soon is their repair done?
