@@ -194,7 +194,9 @@ void KeySpool::keep(commit::PartyId writer, std::string chunk, bool revised) {
   auto list = std::make_shared<List>(*this);
   list->add({.run = std::move(chunk)}, false);
   const std::lock_guard lock(mutex_);
-  discard(std::exchange(writers_[writer], {std::move(list), true, revised}).list);
+  Writer& known = writers_[writer];
+  // Revised keys may have overtaken their receipt.
+  if (revised || !known.revised) discard(std::exchange(known, {std::move(list), true, revised}).list);
 }
 
 bool KeySpool::wants_again(commit::PartyId writer) const {

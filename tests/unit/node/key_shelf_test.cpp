@@ -100,6 +100,16 @@ TEST(KeySpool, AWriterMayStartAgainButNotSkip) {
   EXPECT_TRUE(fetch_all(shelf, {shelf.merge({{1}}, {}).list, "", "", MiB}) == entries_of(1));
 }
 
+TEST(KeySpool, AnEarlyReceiptsKeysDoNotDisplaceTheRevisedOnes) {
+  KeySpool shelf(testing::TempDir(), GiB);
+  protocol::PutKeys revised = message_of(0);
+  revised.revised = true;
+  shelf.put(revised);
+  shelf.keep(0, message_of(1).chunks.front().run, false);
+  EXPECT_THROW(shelf.merge({{0}}, {}), Unavailable);
+  EXPECT_TRUE(fetch_all(shelf, {shelf.merge({{0}, 0, {0}}, {}).list, "", "", MiB}) == entries_of(0));
+}
+
 TEST(KeySpool, AMergedListEndsWithAnyOfItsWritersOrTheNextTry) {
   KeySpool shelf(testing::TempDir(), 0);
   for (const commit::PartyId writer : {0, 1}) shelf.put(message_of(writer));
