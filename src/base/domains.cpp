@@ -58,15 +58,13 @@ Striping striping_of(std::vector<std::uint32_t> sizes, std::uint32_t width) {
 }
 
 Striping best_striping(const std::vector<std::uint32_t>& sizes) {
-  const auto data = [](const Striping& striping) {
-    return striping.usable_nodes() * (striping.width - limits::parity_shards) / striping.width;
-  };
   const std::uint32_t widest = std::min<std::size_t>(sizes.size(), widest_stripe);
   if (widest == 0) return {};
   Striping best = striping_of(sizes, widest);
   // A narrower stripe has more parity, which can pay only while some room is left unused.
   for (std::uint32_t width = widest - 1; width >= limits::min_nodes && best.open < best.width; --width) {
-    if (const Striping other = striping_of(sizes, width); data(other) > data(best)) best = other;
+    if (const Striping other = striping_of(sizes, width); other.data_nodes() > best.data_nodes())
+      best = other;
   }
   return best;
 }

@@ -33,6 +33,8 @@ struct Striping {
 
   /// How many nodes' worth of room is in use when the first node is full.
   double usable_nodes() const { return static_cast<double>(width) * rest / open; }
+  /// The part of that which is not parity.
+  double data_nodes() const { return usable_nodes() * (width - limits::parity_shards) / width; }
 };
 
 /// `width` is from 1 to the number of domains.

@@ -12,6 +12,35 @@ constexpr std::uint64_t parts_for_reliefs = 24;
 
 std::size_t count_live(const LiveFacts& nodes) { return nodes.size() - std::ranges::count(nodes, nullptr); }
 
+/// The data that domains of these sizes can hold, in units of one node's room.
+double data_room(std::vector<std::uint32_t> sizes) {
+  std::erase(sizes, 0);
+  return sizes.size() > limits::parity_shards ? best_striping(sizes).data_nodes() : 0;
+}
+
+/// By node, the part of the room that is lost while stripes go without it. Its rack's other nodes take its
+/// shards, and so can be full long before the rest.
+std::vector<double> costs_of_absence(const ClusterMap& map) {
+  std::vector<NodeId> takers;
+  std::vector<std::uint32_t> sizes(map.nodes.size());
+  for (NodeId id = 0; id < map.nodes.size(); ++id) {
+    if (map.takes_new_segments(id)) ++sizes.at(map.domains.of(takers.emplace_back(id)));
+  }
+  const double whole = data_room(sizes);
+  std::map<std::uint32_t, double> by_size;
+  std::vector<double> costs(map.nodes.size());
+  for (const NodeId id : takers) {
+    const auto [cost, fresh] = by_size.try_emplace(sizes[map.domains.of(id)], 1);
+    if (fresh && whole > 0) {
+      std::vector<std::uint32_t> rest = sizes;
+      --rest[map.domains.of(id)];
+      cost->second -= data_room(std::move(rest)) / whole;
+    }
+    costs[id] = cost->second;
+  }
+  return costs;
+}
+
 }  // namespace
 
 Paces usual_paces(const LiveFacts& nodes) {
@@ -45,27 +74,21 @@ void mark_slow_nodes(const LiveFacts& nodes, ClusterMap& map) {
 
 void weigh_pace_against_room(std::span<const std::uint8_t> reliefs, const Demand& demand, ClusterMap& map) {
   const auto relief_of = [&](NodeId id) -> std::uint8_t { return id < reliefs.size() ? reliefs[id] : 0; };
-  std::uint64_t all = 0;
-  std::uint64_t percent_out = 0;
-  for (NodeId id = 0; id < map.nodes.size(); ++id) {
-    if (!map.takes_new_segments(id)) continue;
-    ++all;
-    percent_out += map.slow(id) ? 100 : relief_of(id);
-  }
-  // Each node that is left out takes one data shard from the widest stripe.
-  const std::uint64_t data_shards = all - std::min<std::uint64_t>(all, limits::parity_shards);
-  std::uint64_t to_spare =
-      demand.limit / parts_of_room * data_shards / std::max<std::uint64_t>(demand.all, 1);
-  const auto waste = [&](std::uint64_t bytes) {
-    return bytes / 100 * percent_out / std::max<std::uint64_t>(data_shards, 1);
-  };
-  const std::uint64_t reserve = demand.limit / parts_for_reliefs;
+  const bool any = std::ranges::any_of(reliefs, std::identity()) ||
+                   std::ranges::any_of(map.nodes, [](const NodeView& view) { return view.slow.any(); });
+  const std::vector<double> costs = any ? costs_of_absence(map) : std::vector<double>(map.nodes.size());
+  double lost = 0;
+  for (NodeId id = 0; id < costs.size(); ++id) lost += costs[id] * (map.slow(id) ? 100 : relief_of(id)) / 100;
+  const auto all = static_cast<double>(demand.all);
+  const auto limit = static_cast<double>(demand.limit);
+  const double reserve = limit / parts_for_reliefs;
   const bool relieves =
-      waste(demand.open) <= reserve && demand.all + 2 * waste(demand.all) + reserve <= demand.limit;
+      static_cast<double>(demand.open) * lost <= reserve && all * (1 + 2 * lost) + reserve <= limit;
+  double wasted = 0;
   for (NodeId id = 0; id < map.nodes.size(); ++id) {
     NodeView view = map.nodes[id];
-    view.needed = map.slow(id) && to_spare == 0;
-    if (map.slow(id) && map.takes_new_segments(id) && to_spare > 0) --to_spare;
+    if (map.slow(id)) wasted += all * costs[id];
+    view.needed = map.slow(id) && wasted > limit / parts_of_room;
     view.relief = relieves ? relief_of(id) : 0;
     if (std::exchange(map.nodes[id], view) != view) ++map.stamp.serial;
   }

@@ -147,6 +147,29 @@ TEST(Shares, ReliefsEndBeforeTheyWouldFillTheOtherNodes) {
   }
 }
 
+TEST(Shares, NineTenthsOfTheRoomFitBesideASlowerNodeInRacksToo) {
+  constexpr std::uint64_t limit = 20'000 * MiB;
+  for (const auto& [count, in_a_rack] : {std::pair(6, 1), {12, 1}, {12, 3}, {16, 4}, {12, 2}, {10, 2}}) {
+    for (const std::uint8_t relief : {0, 55, 90}) {
+      ClusterMap map = map_of_racks(count, in_a_rack);
+      map.nodes[0].slow.disk = relief == 0;
+      std::vector<std::uint64_t> held(count);
+      for (std::uint64_t all = 0; all < limit / 10 * 9;) {
+        weigh_pace_against_room(std::array{relief}, {all, all, limit}, map);
+        const StripeChoice choice(map, map.groups[0], [&](NodeId node) { return !map.spared(node); });
+        const std::uint16_t slots = choice.draw(choice.width(), mix(all));
+        const std::uint64_t shard = MiB / (std::popcount(slots) - limits::parity_shards);
+        for (int slot = 0; slot < count; ++slot)
+          held[map.groups[0][slot].front()] += (slots >> slot & 1) * shard;
+        all += std::popcount(slots) * shard;
+      }
+      // Writers are granted 22 parts of a node's 24, and it takes one more.
+      EXPECT_LE(100 * std::ranges::max(held) * count / limit, 100 * 23 / 22)
+          << count << " nodes in racks of " << in_a_rack << ", relief " << +relief;
+    }
+  }
+}
+
 TEST(Shares, StripesGoWithoutANodeAsOftenAsItsReliefSays) {
   ClusterMap map = map_of_racks(16, 1);
   map.nodes[1].relief = map.nodes[9].relief = 50;
