@@ -43,6 +43,7 @@ class Rank {
 
   const std::uint64_t number;
   Process process;
+  std::optional<NodeId> contact;  ///< The node that answered its last query, and gets the next.
 
  private:
   void tick();

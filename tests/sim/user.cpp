@@ -15,6 +15,7 @@ struct Question {
   CoordinatorHost::Reply reply;
   Millis give_up;
   std::function<NodeId()> next_node;
+  std::optional<NodeId>* contact = nullptr;  ///< Is set to the node that answers.
   bool answered = false;
   commit::Turn turn;
 };
@@ -22,6 +23,7 @@ struct Question {
 void send(World& world, Process& asker, Node& node, const std::shared_ptr<Question>& question) {
   const auto hear = [&world, &asker, &node, question](const Answer& answer, Incarnation incarnation) {
     if (question->answered) return;
+    if (question->contact != nullptr) *question->contact = node.id;
     if (!answer.again_with) {
       question->answered = true;
       return question->reply(answer, incarnation);
@@ -38,8 +40,11 @@ void send(World& world, Process& asker, Node& node, const std::shared_ptr<Questi
 
 void repeat(World& world, Process& asker, const std::shared_ptr<Question>& question) {
   if (question->answered || world.now() > question->give_up) return;
-  send(world, asker, world.node(question->next_node()), question);
-  world.schedule.after(asker, 400ms, [&world, &asker, question] { repeat(world, asker, question); });
+  Node& node = world.node(question->next_node());
+  send(world, asker, node, question);
+  // As for a home, a dead node's host may refuse the connection.
+  const Millis wait = !node.process.alive && world.random.percent(50) ? 2ms : 400ms;
+  world.schedule.after(asker, wait, [&world, &asker, question] { repeat(world, asker, question); });
 }
 
 // Asks a query whose answer must show `known`, or for a newest version a later one.
@@ -88,10 +93,11 @@ void ask(World& world, Process& asker, const commit::Query& query, const Coordin
 
 void ask(World& world, Rank& rank, const commit::Query& query, const CoordinatorHost::Reply& reply) {
   const auto next = [&rank, search = NodeSearch(), last = std::optional<NodeId>()]() mutable {
-    return last.emplace(last ? rank.next_in(search, *last) : rank.home());
+    return last.emplace(last ? rank.next_in(search, *last) : rank.contact.value_or(rank.home()));
   };
   repeat(world, rank.process,
-         std::make_shared<Question>(Question{query, reply, world.now() + world.plan.patience, next}));
+         std::make_shared<Question>(
+             Question{query, reply, world.now() + world.plan.patience, next, &rank.contact}));
 }
 
 void seek_advice(World& world, const std::string& run, bool idle, const Schedule::Action& done) {
