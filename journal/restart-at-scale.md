@@ -71,7 +71,7 @@ The last pair also has shares by speed, so the race was not timed by itself. The
 | A rank hands its connections to the next | With 64 nodes each turn would come to hold 64, which saves under half. Not built |
 | An agent for writes too | It could lose a version. A proxy for first tries at reading cannot: each reader checks its bytes, and then asks the nodes itself |
 
-A paused proxy costs its host's restart 5 s. Its rank holds up to 32 MiB more.
+A paused proxy costs its host's restart 5 s. Its rank lends it half of `memory_bytes`. testing-the-hosts-proxy.md has its faults.
 
 ## A cell read
 
