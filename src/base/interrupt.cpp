@@ -12,6 +12,13 @@ thread_local InterruptScope* innermost = nullptr;
 InterruptScope::InterruptScope(std::function<bool()> wanted)
     : wanted_(std::move(wanted)), outer_(std::exchange(innermost, this)) {}
 
+InterruptScope::InterruptScope(Instant end)
+    : InterruptScope([this, end] {
+        if (outer_ == nullptr || !outer_->wanted_) return Clock::now() >= end;
+        outer_->interrupted_ = outer_->interrupted_ || outer_->wanted_();
+        return outer_->interrupted_ || Clock::now() >= end;
+      }) {}
+
 InterruptScope::~InterruptScope() { innermost = outer_; }
 
 bool interruptible() { return innermost != nullptr && innermost->wanted_; }

@@ -16,6 +16,8 @@ class InterruptScope {
   static constexpr Millis period = 50ms;
 
   explicit InterruptScope(std::function<bool()> wanted);
+  /// Wants it from then on, and whenever the scope around it does.
+  explicit InterruptScope(Instant end);
   ~InterruptScope();
   InterruptScope(const InterruptScope&) = delete;
   InterruptScope& operator=(const InterruptScope&) = delete;

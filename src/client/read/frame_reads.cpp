@@ -275,6 +275,7 @@ void FrameReads::run() {
   std::size_t ahead_segments = 0;
   format::SegmentRef hinted;
   std::size_t outstanding = 0;
+  std::size_t fetched = 0;
   RecentBytes consumed(1s);
   auto ways = setup_.reader.ways();
   const auto take = [&]() -> const Range& {
@@ -328,6 +329,8 @@ void FrameReads::run() {
       if (next.cut) {
         start_cut(fetch);
       } else if (next.early.empty()) {
+        fetched += next.frames.length;
+        if (fetched > setup_.window_bytes / 4) setup_.make_room();
         fetch.plain.emplace(setup_.reader.start(next.frames, mode));
       }
       asked_ |= next.early.empty();

@@ -32,6 +32,7 @@ class FrameReads {
     std::function<void()> after_small;    ///< If set, it follows each small read that had to fetch.
     /// Whether a frame of which a small read wants little had better be fetched whole, and remembered.
     std::function<bool(const format::FrameRef&, bool of_small_blocks)> wanted_again;
+    std::function<void()> make_room;  ///< Precedes fetching more than a quarter of the window.
   };
   using Sink = std::function<void(const void*, std::size_t)>;
 

@@ -43,14 +43,11 @@ void ReadAhead::follow(const format::FrameRef& edge, Trails::Lead lead) {
   ask_for(edge.segment, lead.backwards ? edge.offset : edge.segment.length - edge.offset - edge.length);
   // A distant archive sends the table's page together with this segment, and not after it.
   const std::uint64_t wanted = std::max({lead.fetched, lead.staged, source.evicted ? done + 1 : 0});
-  if (done >= wanted || table_failed_) return;
-  auto segments = attempt([&] { return beyond(edge.segment.id, lead, wanted - done); });
-  if (!segments.ok()) {
-    check_interrupt();
-    table_failed_ = true;
-    return;
-  }
-  for (const format::SegmentRef& segment : segments.value()) ask_for(segment, segment.length);
+  if (done >= wanted) return;
+  table_reads_.run(setup_.patience, [&] {
+    for (const format::SegmentRef& segment : beyond(edge.segment.id, lead, wanted - done))
+      ask_for(segment, segment.length);
+  });
 }
 
 void ReadAhead::note_guessed(std::span<const format::FrameRef> blocks) {

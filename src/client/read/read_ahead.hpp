@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/lru.hpp"
+#include "client/read/speculation.hpp"
 #include "client/read/trails.hpp"
 #include "client/segments/early_bytes.hpp"
 #include "format/index.hpp"
@@ -38,7 +39,7 @@ class ReadAhead {
   void stage(const format::SegmentRef& segment);
 
   const Setup setup_;
-  std::atomic<bool> table_failed_ = false;  ///< No read needs it, so they must not all wait for it in vain.
+  Speculation table_reads_;
   std::mutex mutex_;
   Trails trails_;
   Lru<format::SegmentId, Done> staged_{4096};

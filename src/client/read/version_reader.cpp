@@ -165,12 +165,18 @@ FrameReads VersionReader::new_reads(FrameReads::Staging staging, unsigned sharer
     if (turn.crowded()) segments_.share_connections(context_->options.memory_bytes / 2);
     return turn;
   };
+  // The window is a third of the memory. Full caches leave a quarter of that, and these two hold the rest.
+  const auto make_room = [this] {
+    context_->pages.stored.clear();
+    context_->guessed.clear();
+  };
   return FrameReads(
       {segments_, context_->session, context_->options.timeout, context_->early, ahead_, context_->frames,
        context_->crew, restart_ ? FrameReads::Staging::always : staging,
        std::min(context_->options.memory_bytes / 3, 32 * MiB) / sharers,
        restart_ && !turns_stuck_ ? std::function(take_turn) : nullptr, [this] { note_small_read(); },
-       [this](const format::FrameRef& frames, bool small) { return wanted_again(frames, small); }});
+       [this](const format::FrameRef& frames, bool small) { return wanted_again(frames, small); },
+       make_room});
 }
 
 template <class Request>
@@ -197,17 +203,14 @@ void VersionReader::read_one(const Request& request) {
 void VersionReader::guess(GetLoop& loop, std::size_t count, std::uint64_t block_bytes) {
   const std::size_t most_bytes = std::min(context_->options.memory_bytes / 16, 16 * MiB);
   count = std::min(count, most_bytes / (block_bytes + 2 * sizeof(GuessedBlocks::Block)));
-  if (count < 2 || guess_failed_) return;
-  const auto tried = attempt([&] {
+  if (count < 2) return;
+  guessing_.run(context_->options.timeout, [&] {
     std::vector<std::string> keys = continue_keys(loop.recent_keys(), index_, count);
     if (keys.empty()) return;
     const auto guessed = read_guessed(std::move(keys), index_, new_reads(), ahead_, most_bytes);
     context_->guessed.insert(guessed.get(), guessed);
     loop.expect(guessed);
   });
-  if (tried.ok()) return;
-  check_interrupt();
-  guess_failed_ = true;
 }
 
 template <class Request>

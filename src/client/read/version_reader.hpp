@@ -65,8 +65,7 @@ class VersionReader {
   SegmentReader segments_;
   const format::IndexReader index_;
   mutable ThreadLoops loops_;
-  std::atomic<bool> guess_failed_ =
-      false;  ///< No read needs a guess, so they must not all wait for one in vain.
+  Speculation guessing_;
   ReadAhead ahead_;
   std::atomic<std::uint64_t> small_reads_ = 0;
 };

@@ -27,6 +27,11 @@ class PlaceCache {
     contents_.insert(place, content, memory_of(*content));
   }
 
+  void clear() {
+    const std::lock_guard lock(mutex_);
+    contents_.erase_if([](const Place&) { return true; });
+  }
+
  private:
   std::mutex mutex_;
   Lru<Place, std::shared_ptr<const Content>> contents_;
@@ -34,8 +39,9 @@ class PlaceCache {
 
 /// Index pages. As stored they are several times smaller, so those spare a large index its round trips.
 struct PageCache {
-  /// `bytes` are for the parsed ones. The stored, and those that are on their way, get half as much each.
-  explicit PageCache(std::size_t bytes) : parsed(bytes), stored(bytes / 2), ahead_bytes(bytes / 2) {}
+  /// `bytes` are for the parsed ones. The stored, and those that are on their way, get up to half as much
+  /// each.
+  explicit PageCache(std::size_t bytes) : parsed(bytes), stored(bytes / 16 * 7), ahead_bytes(bytes / 2) {}
 
   PlaceCache<format::Page> parsed;
   PlaceCache<std::string> stored;
