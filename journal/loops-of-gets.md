@@ -45,3 +45,19 @@ Listing 2 million evicted keys took 20 s, with 8 pages in flight. A walk that ha
 - I let a trail of four steps take any nearby read, and counted that as order. Random reads of 256 blocks then asked for three times their bytes ahead. Only even steps count now, and it is under 1%.
 - A trail that reached the next writer waited for its old turn to ask for more, and read 24 frames one by one: 3.4 s from the archive alone, and now 1.1.
 - Guesses first staged every segment that they touched. For one block in a thousand, that is 200 times the bytes (computed). They now stage as `get_many` does.
+
+## What an independent test changed
+
+**Memory.** The caches' limits and a read's window came to four thirds of `memory_bytes`. Smaller shares would slow every loop, and dropping what was read ahead would fetch it twice. So a read that
+fetches over a quarter of its window first empties two caches that only save round trips: stored pages and guesses. By their limits, one thread's reads of blocks now stay within the whole. Loops of 4 KiB and 8 MB fetch the same bytes as before.
+
+**A guess that cannot be read** held up the good `get` before it for a whole timeout, and then ended all guessing. A tester (a model) gave guesses and the segment table a sixteenth of the timeout, and pauses that grow fourfold.
+With the next blocks evicted and the archive out, the worst `get` now takes 3.8 s. The pauses count calls and not seconds, so one stall of a busy host costs few guesses.
+
+| A loop in random order, on a machine with ten times more load than cores | Median call before, µs | Now | Nodes' CPU before, µs | Now |
+|---|---|---|---|---|
+| 200,000 blocks of 256 B | 425 | 499 | 336 | 492 |
+| 24,000 of 4 KiB | 589 | 504 | 392 | 340 |
+| 3,000 of 32 KiB | 658 | 607 | 412 | 400 |
+
+Each is the median of five runs. Only the smallest blocks lose, probably as a node now decodes a whole frame for each. With Zipf's law no size's median call is slower.
