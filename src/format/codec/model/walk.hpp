@@ -183,16 +183,41 @@ class Walk {
     }
   }
 
+  template <std::size_t count>
+  CAIRN_KERNEL void sum_vectors(const Row& row, std::size_t x) {
+    Vector<double> sums[count]{};
+    for (const auto& [distance, weight] : row.kernels[2].terms) {
+#pragma GCC unroll 8
+      for (std::size_t i = 0; i < count; ++i)
+        sums[i] += weight * eight(row.values + x + i * lanes - distance);
+    }
+#pragma GCC unroll 8
+    for (std::size_t i = 0; i < count; ++i) put(&sums_[x + i * lanes], sums[i]);
+  }
+
   /// The part of each prediction that does not wait for the cell before.
   CAIRN_KERNEL void sum_earlier_rows(const Row& row) {
-    for (std::size_t x = 2; x < cube_.columns; x += 2 * lanes) {
-      Vector<double> low{}, high{};
-      for (const auto& [distance, weight] : row.kernels[2].terms) {
-        low += weight * eight(row.values + x - distance);
-        high += weight * eight(row.values + x + lanes - distance);
-      }
-      put(&sums_[x], low);
-      put(&sums_[x + lanes], high);
+    // Each sum is a chain, so the more go through the terms together, the less they wait.
+    std::size_t from = 2;
+    for (; from + 5 * lanes < cube_.columns; from += 4 * lanes) sum_vectors<4>(row, from);
+    switch ((cube_.columns + lanes - 1 - from) / lanes) {
+      case 1:
+        sum_vectors<1>(row, from);
+        break;
+      case 2:
+        sum_vectors<2>(row, from);
+        break;
+      case 3:
+        sum_vectors<3>(row, from);
+        break;
+      case 4:
+        sum_vectors<4>(row, from);
+        break;
+      case 5:
+        sum_vectors<5>(row, from);
+        break;
+      default:
+        break;
     }
     for (std::size_t x = 0; x < least_of<std::size_t>(2, cube_.columns); ++x) {
       double sum = 0;
