@@ -1,5 +1,6 @@
 #include "format/codec/predicted.hpp"
 
+#include <atomic>
 #include <cstdlib>
 #include <new>
 
@@ -46,6 +47,22 @@ struct Workspace {
   std::uint8_t* const lengths = length_area.start<std::uint8_t>();
   std::uint8_t* const side = side_area.start<std::uint8_t>();
   std::byte* const bits = bit_area.start<std::byte>();
+};
+
+/// Each version has a new thread. Clearing its workspace would cost 450 page faults, so one is handed on.
+class HeldWorkspace {
+ public:
+  HeldWorkspace() : space_(spare.exchange(nullptr)) {
+    if (space_ == nullptr) space_ = new Workspace;
+  }
+  HeldWorkspace(const HeldWorkspace&) = delete;
+  ~HeldWorkspace() { delete spare.exchange(space_); }
+
+  const Workspace& operator*() const { return *space_; }
+
+ private:
+  static inline std::atomic<Workspace*> spare = nullptr;
+  Workspace* space_;
 };
 
 /// A frame in the workspace.
@@ -137,7 +154,7 @@ std::byte* append(std::byte* to, ByteView bytes) { return std::ranges::copy(byte
 std::optional<std::size_t> encode_predicted(ByteView raw, const Grid& grid, Packing packing,
                                             ZstdEncoder& zstd, ByteSpan out, Isa isa) {
   require(raw.size() <= limits::frame_bytes && grid.fits(raw.size()), "a grid fits its frame");
-  const Workspace& space = per_thread<Workspace>();
+  const Workspace& space = *per_thread<HeldWorkspace>();
   const std::size_t elements = grid.elements(raw.size());
   const ByteView head = raw.first(grid.head);
   const ByteView body = raw.subspan(grid.head, elements * grid.width);
@@ -186,7 +203,7 @@ void decode_predicted(ByteView packed, ByteSpan out, Isa isa) {
     fail(Errc::corrupt, "a predicted frame is cut short");
   job.count = round_up(elements, lanes);
 
-  const Workspace& space = per_thread<Workspace>();
+  const Workspace& space = *per_thread<HeldWorkspace>();
   const ByteView edges = packed.subspan(header_bytes, edge_bytes);
   const ByteView side = packed.subspan(header_bytes + edge_bytes + job.bits_bytes);
   append(space.bits, packed.subspan(header_bytes + edge_bytes, job.bits_bytes));
