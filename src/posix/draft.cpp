@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/limits.hpp"
+#include "client/write/writer.hpp"
 
 namespace cairn::posix {
 namespace {
@@ -19,7 +20,11 @@ struct News {
 }  // namespace
 
 Draft::Draft(std::uint32_t rank, Unshared& unshared, std::function<Transaction()> begin)
-    : unshared_(unshared), begin_(std::move(begin)), log_(rank, put()) {}
+    : unshared_(unshared),
+      begin_(std::move(begin)),
+      log_(rank, [this](const std::string& key, ByteView bytes, std::vector<std::uint32_t> bounds) {
+        client::Writer::of(transaction()).put_logged(key, bytes, std::move(bounds));
+      }) {}
 
 Changes& Draft::of(FileId file, const std::string& name) {
   const auto [place, is_new] = files_.try_emplace(file);
@@ -56,6 +61,7 @@ void Draft::write(Changes& file, std::uint64_t offset, ByteView bytes, std::uint
     write.appends = appends;
     return write;
   };
+  log_.note_call(bytes.size());
   if (keep > 0 && kept_bytes_ < most_kept_bytes) {
     files::Write head = logged(bytes.first(keep));
     head.kept = text_of(bytes.first(keep));

@@ -1,5 +1,8 @@
 """Files that are stored as logs and pages are read, restored and built on like saved ones."""
 
+import math
+import random
+from array import array
 from pathlib import Path
 
 import pytest
@@ -53,3 +56,21 @@ def test_a_save_on_them_drops_their_logs(shared: Cluster, run: str, files: dict[
     shared.run("save", run, 3, tmp_path / "source")
     assert restored(shared, run, 2, tmp_path / "back") == files
     assert info(shared, run, 2)["blocks"] == info(shared, run, 3)["blocks"]
+
+
+def test_variables_that_follow_from_others_take_little_room(shared: Cluster, run: str, tmp_path: Path) -> None:
+    """Each file is one call. The boxes straddle the log's blocks, and the marks shift their alignment."""
+    noise, side = random.Random(1), 30
+    calls: list[bytes] = []
+    for box in range(4):
+        a, b = ([3 + math.sin(0.1 * x + phase) * math.cos(0.07 * y) + 0.03 * z + noise.random() / 1000
+                 for z in range(side) for y in range(side) for x in range(side)] for phase in (box, box + 2))
+        variables = [array("d", values).tobytes() for values in (a, b, [0.4 * v for v in b], a)]
+        calls += [b"head", b"".join(variables)] if box % 2 else [x for v in variables for x in (b"mark:", v)]
+        calls.append(noise.randbytes(100_001))
+    files = {f"{i:02}": call for i, call in enumerate(calls)}
+    for name, data in files.items():
+        (tmp_path / name).write_bytes(data)
+    shared.run("--best", run, 1, 1, MiB, *(tmp_path / name for name in files), program="file_writer")
+    assert restored(shared, run, 1, tmp_path / "back") == files
+    assert info(shared, run, 1)["stored_bytes"] < 0.5 * sum(map(len, calls))

@@ -94,6 +94,13 @@ void check_epoch(const Entry& file, Range range, std::span<const Write* const> w
 
 }  // namespace
 
+// A large call is an array. So is a run of equal ones of middle size, and all the small ones between those.
+void Log::note_call(std::size_t bytes) {
+  const std::size_t last = std::exchange(last_call_bytes_, bytes);
+  if (bytes >= 256 * KiB || (bytes != last && std::max(bytes, last) >= 16 * KiB))
+    bounds_.push_back(size_ % log_block_bytes);
+}
+
 Write Log::write(std::uint64_t offset, ByteView bytes, std::uint64_t epoch) {
   if (offset > most_file_bytes - bytes.size())
     fail(Errc::invalid, "no file has room for {} bytes at offset {}", bytes.size(), offset);
@@ -114,7 +121,8 @@ void Log::append(ByteView bytes) {
     const bool whole = part.size() == log_block_bytes;
     if (!whole) open_block_.insert(open_block_.end(), part.begin(), part.end());
     if (whole || open_block_.size() == log_block_bytes) {
-      put_(log_key(rank_, size_ / log_block_bytes), whole ? part : ByteView(open_block_));
+      put_(log_key(rank_, size_ / log_block_bytes), whole ? part : ByteView(open_block_),
+           std::exchange(bounds_, {}));
       open_block_.clear();
     }
     size_ += part.size();
@@ -130,7 +138,8 @@ Write Log::truncate(std::uint64_t size, std::uint64_t epoch) const {
 }
 
 void Log::finish() {
-  if (!open_block_.empty()) put_(log_key(rank_, size_ / log_block_bytes), open_block_);
+  if (!open_block_.empty())
+    put_(log_key(rank_, size_ / log_block_bytes), open_block_, std::exchange(bounds_, {}));
   open_block_ = {};
 }
 

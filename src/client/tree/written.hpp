@@ -11,6 +11,9 @@ namespace cairn::files {
 
 /// Puts an untyped block into a version, which must have no base.
 using PutBlock = std::function<void(const std::string& key, ByteView bytes)>;
+/// Puts a block of a log, with the offsets in it at which an array is likely to start or end.
+using PutLogBlock =
+    std::function<void(const std::string& key, ByteView bytes, std::vector<std::uint32_t> bounds)>;
 
 /// One or more calls of one rank on one file. It is a record, so serial::encode can send it to another rank.
 struct Write {
@@ -24,8 +27,10 @@ struct Write {
 /// All that one rank writes to the files of one version.
 class Log {
  public:
-  Log(std::uint32_t rank, PutBlock put) : rank_(rank), put_(std::move(put)) {}
+  Log(std::uint32_t rank, PutLogBlock put) : rank_(rank), put_(std::move(put)) {}
 
+  /// The next bytes are those of one of the program's calls. That helps only to compress them.
+  void note_call(std::size_t bytes);
   /// The bytes are reusable on return. Throws Invalid if they would end beyond `most_file_bytes`.
   Write write(std::uint64_t offset, ByteView bytes, std::uint64_t epoch);
   Write truncate(std::uint64_t size, std::uint64_t epoch) const;
@@ -36,9 +41,11 @@ class Log {
   void append(ByteView bytes);
 
   std::uint32_t rank_;
-  PutBlock put_;
+  PutLogBlock put_;
   std::uint64_t size_ = 0;
   std::vector<std::byte> open_block_;
+  std::vector<std::uint32_t> bounds_;  ///< In that block.
+  std::size_t last_call_bytes_ = 0;
 };
 
 /// Adds to one rank's writes to one file. Even steps fold into rows, and even groups of rows into planes, so

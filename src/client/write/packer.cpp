@@ -42,12 +42,48 @@ Packer::Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> 
       reading_(std::move(reading)),
       encoders_(context.crew.size()),
       scratch_(Buffer::allocate(context.crew.helping() * limits::frame_bytes)),
+      cutter_(context.related_bytes),
       neighbours_(context.related_bytes) {}
 
 void Packer::add(std::span<const Piece> pieces, bool in_background) {
   in_background_ = in_background;
-  for (const Piece& piece : pieces) receive(piece);
+  for (const Piece& piece : pieces) {
+    if (!piece.key.empty() && !piece.logged) end_log();
+    piece.logged || !log_blocks_.empty() ? add_logged(piece) : receive(piece);
+  }
   flush_waiting();
+}
+
+void Packer::add_logged(const Piece& piece) {
+  if (log_blocks_.empty()) {
+    release();
+    flush_group();
+  }
+  if (piece.logged) log_blocks_.add_block(keys_.add_block(piece.key, piece.layout));
+  log_blocks_.grow_block(piece.size());
+  receive_parts(cutter_.add(piece, wide_bytes() > 0));
+}
+
+void Packer::receive_parts(std::vector<Piece> pieces) {
+  for (Piece& piece : pieces) {
+    if (!piece.key.empty()) piece.part = log_blocks_.add_part();
+    log_blocks_.grow_part(piece.size());
+    receive(std::exchange(piece, {}));
+  }
+}
+
+void Packer::end_log() {
+  if (log_blocks_.empty()) return;
+  receive_parts(cutter_.finish());
+  release();
+  flush_group();
+  flush_waiting();
+  log_blocks_ = {};
+}
+
+void Packer::extend(std::size_t block, std::size_t frame, std::uint32_t skip, std::uint32_t length) {
+  if (LogBlocks::is_part(block)) return log_blocks_.extend(keys_, block, frame, skip, length);
+  keys_.extend(block, frame, skip, length);
 }
 
 bool Packer::spare_the_drain() {
@@ -110,10 +146,11 @@ void Packer::release(const std::optional<format::codec::Cube>& next) {
 
 void Packer::add_piece(const Piece& piece) {
   if (!piece.key.empty()) {
-    block_ = keys_.add_block(piece.key, piece.layout, piece.box);
-    if (shares_frame(piece)) return share_frame(piece);
+    block_ = piece.part == 0 ? keys_.add_block(piece.key, piece.layout, piece.box) : piece.part;
+    if (piece.part == 0 && shares_frame(piece)) return share_frame(piece);
     layout_ = piece.layout;
-    plan_ = format::plan_frames(layout_);
+    // The narrow codecs make their own guesses, so a wrong shape loses to them.
+    plan_ = format::plan_frames(LogBlocks::is_part(block_) ? Layout() : layout_);
     block_bytes_ = block_frames_ = 0;
   }
   if (piece.codec) return add_packed(piece);
@@ -130,7 +167,11 @@ void Packer::add_piece(const Piece& piece) {
 std::size_t Packer::add_narrow(const Buffer& bytes, std::optional<std::size_t> in_group) {
   plan_.hint.follows_noise = block_frames_++ % frames_per_full_look != 0 && !last_shrank_;
   const std::size_t size = std::min<std::size_t>(bytes.size(), plan_.frame_bytes);
-  add_frame({.raw = bytes.slice(0, size), .hint = plan_.hint, .block = block_, .in_group = in_group});
+  add_frame({.raw = bytes.slice(0, size),
+             .hint = plan_.hint,
+             .block = block_,
+             .in_group = in_group,
+             .of_found_array = LogBlocks::is_part(block_) && layout_.type != Type::bytes});
   return size;
 }
 
@@ -181,7 +222,7 @@ void Packer::flush_group() {
     for (std::size_t done = 0, length = 0; done < part.length; done += length) {
       const auto [block, end] = member_at(part.offset + done);
       length = std::min<std::size_t>(part.length, end - part.offset) - done;
-      keys_.extend(block, part.frame, part.skip + done, length);
+      extend(block, part.frame, part.skip + done, length);
     }
   }
   group_.reset();
@@ -213,7 +254,7 @@ void Packer::add_packed(const Piece& piece) {
   flush_group();
   flush_waiting();
   const format::FrameBody body{piece.codec.value(), piece.raw_bytes, piece.bytes};
-  keys_.extend(block_, admit(body), 0, piece.raw_bytes);
+  extend(block_, admit(body), 0, piece.raw_bytes);
   block_bytes_ += piece.raw_bytes;
   if (piece.bytes.size() < least_uncopied_bytes) return segment_->add_copy(body);
   segment_->add_body(piece.bytes, body.codec, body.raw_bytes);
@@ -282,7 +323,7 @@ void Packer::store(const Waiting& frame) {
   const std::size_t number = admit(frame.body);
   last_shrank_ = frame.body.codec != format::Codec::raw;
   if (last_shrank_ || frame.raw.size() < least_uncopied_bytes || !frame.shared.sharers.empty() ||
-      frame.in_group) {
+      frame.in_group || frame.of_found_array) {
     segment_->add_copy(frame.body);
   } else {
     segment_->add_raw(frame.raw.holding(reading_));
@@ -290,10 +331,9 @@ void Packer::store(const Waiting& frame) {
   if (frame.in_group) {
     group_->parts.push_back({*frame.in_group, number, 0, frame.body.raw_bytes});
   } else if (frame.shared.sharers.empty()) {
-    keys_.extend(frame.block, number, 0, frame.raw.size());
+    extend(frame.block, number, 0, frame.raw.size());
   }
-  for (const Sharer& sharer : frame.shared.sharers)
-    keys_.extend(sharer.block, number, sharer.skip, sharer.length);
+  for (const Sharer& sharer : frame.shared.sharers) extend(sharer.block, number, sharer.skip, sharer.length);
 }
 
 void Packer::seal() {
@@ -303,6 +343,7 @@ void Packer::seal() {
 }
 
 KeyList& Packer::finish() {
+  end_log();
   release();
   flush_group();
   flush_shared();

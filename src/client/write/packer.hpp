@@ -4,6 +4,8 @@
 #include "client/context/context.hpp"
 #include "client/segments/segment_writer.hpp"
 #include "client/write/key_list.hpp"
+#include "client/write/log_blocks.hpp"
+#include "client/write/log_cutter.hpp"
 #include "client/write/neighbours.hpp"
 
 namespace cairn::client {
@@ -25,7 +27,13 @@ struct Piece {
   bool box = false;  ///< The key is then that of an index entry.
   /// Set if the bytes are already the body of one frame. No such piece follows another kind in its block.
   std::optional<format::Codec> codec;
+  bool logged = false;          ///< It starts a block of a log.
   std::uint32_t raw_bytes = 0;  ///< Of that frame.
+  /// Where in a log's block a new kind of data is likely to start, in rising order.
+  std::vector<std::uint32_t> bounds;
+  std::size_t part = 0;  ///< The packer's number, if it starts a part of a log and no block.
+
+  std::size_t size() const { return codec ? raw_bytes : bytes.size(); }
 };
 
 class Packer {
@@ -60,6 +68,7 @@ class Packer {
     std::size_t block = 0;
     Shared shared;
     std::optional<std::size_t> in_group;  ///< Where it starts, if it is a part of the group.
+    bool of_found_array = false;          ///< Its buffer is too large for a segment to keep alive.
     std::size_t place = 0;                ///< In the scratch memory.
     format::FrameBody body;
   };
@@ -91,6 +100,12 @@ class Packer {
   std::size_t wide_bytes() const;
   /// See EffortBudget::models.
   double backlog() const;
+  void add_logged(const Piece& piece);
+  void receive_parts(std::vector<Piece> pieces);
+  /// Stores all that is held of the log, since no other block may come amid one of its own.
+  void end_log();
+  /// As KeyList::extend, for a block or a part of the log.
+  void extend(std::size_t block, std::size_t frame, std::uint32_t skip, std::uint32_t length);
   /// Passes the piece on, unless its block is to wait for its neighbours.
   void receive(const Piece& piece);
   /// Packs the blocks that wait, until there is a place for `next` among the rest.
@@ -134,6 +149,9 @@ class Packer {
   std::size_t sealed_bytes_ = 0;
   bool in_background_ = false;
   bool spares_drain_ = false;
+
+  LogCutter cutter_;
+  LogBlocks log_blocks_;  ///< Empty unless the pieces that come are a log's.
 
   Shared shared_;
   Neighbours neighbours_;

@@ -166,6 +166,10 @@ void PutQueue::copy(std::string_view key, ByteView bytes, const Layout& layout) 
   add(std::move(piece));
 }
 
+void PutQueue::copy_logged(std::string_view key, ByteView bytes, std::vector<std::uint32_t> bounds) {
+  copy_dense({.key = std::string(key), .logged = true, .bounds = std::move(bounds)}, bytes);
+}
+
 void PutQueue::copy_cells(Piece piece, const CellMap& cells) {
   if (cells.dense()) return copy_dense(std::move(piece), {cells.memory(), cells.end()});
   if (!packs_ || cells.end() < own_frame_bytes)

@@ -21,6 +21,7 @@ class PutQueue {
   static void check(std::string_view key, const Layout& layout, std::optional<std::uint64_t> size);
 
   void copy(std::string_view key, ByteView bytes, const Layout& layout);
+  void copy_logged(std::string_view key, ByteView bytes, std::vector<std::uint32_t> bounds);
   /// `piece` starts a block or box, and `cells` is all of that.
   void copy_cells(Piece piece, const CellMap& cells);
   void borrow(std::string_view key, ByteView bytes, const Layout& layout);

@@ -160,6 +160,17 @@ void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, boo
   count_put(bytes.size());
 }
 
+void Writer::put_logged(std::string_view key, ByteView bytes, std::vector<std::uint32_t> bounds) {
+  check_open();
+  try {
+    await_host_turn(bytes.size());
+    intake_.copy_logged(key, bytes, std::move(bounds));
+  } catch (...) {
+    fail_put(key);
+  }
+  count_put(bytes.size());
+}
+
 void Writer::put_box(std::string_view array, const Box& box, const Source& cells) {
   check_open();
   check_no_stream();

@@ -18,11 +18,13 @@ class Writer {
   /// Leaves without waiting for an outcome.
   ~Writer();
 
-  static const Writer& of(const Transaction& transaction) { return *transaction.writer_; }
+  static Writer& of(const Transaction& transaction) { return *transaction.writer_; }
 
   VersionId version() const { return version_; }
   std::uint32_t rank() const { return me_.rank; }
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
+  /// The next block of the rank's log, which is not empty. See Piece::bounds.
+  void put_logged(std::string_view key, ByteView bytes, std::vector<std::uint32_t> bounds);
   void put_stream(std::string_view key, const PutQueue::Source& source, const Layout& layout);
   void put_cells(std::string_view key, const Point& count, const Source& cells, const Layout& layout);
   void put_box(std::string_view array, const Box& box, const Source& cells);

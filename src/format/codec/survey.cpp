@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
+#include <numeric>
 
 #include "base/result.hpp"
 
@@ -210,7 +211,175 @@ CAIRN_KERNEL inline std::optional<Prospect> complete_grid(ByteView raw, Grid gri
   return Prospect{grid, static_cast<double>(lowest + 2 * samples) / (samples * bits_of<U>)};
 }
 
+/// A quarter of random words have one of the highest exponents. Among floats, only a filler has.
+bool are_floats(ByteView raw, const Grid& grid) {
+  std::size_t differing = 0, huge = 0;
+  for (std::size_t look = 0; look < 512; ++look) {
+    const std::byte* top =
+        &raw[grid.head + (2 + mix(look) % (grid.elements(raw.size()) - 1)) * grid.width - 4];
+    const auto word = get<std::uint32_t>(top);
+    if (word == get<std::uint32_t>(top - grid.width)) continue;
+    ++differing;
+    huge += word << 1 >> 30 == 3;
+  }
+  return 16 * huge < differing;
+}
+
+CAIRN_KERNEL inline std::optional<Grid> guess_floats(ByteView raw) {
+  const auto period = find_period(raw);
+  if (!period) return std::nullopt;
+  Grid doubles;
+  std::uint32_t lowest = UINT32_MAX;
+  try_alignments<std::uint64_t>(raw, std::lcm(*period, 8), doubles, lowest);
+  Grid best = doubles;
+  try_alignments<std::uint32_t>(raw, std::lcm(*period, 8), best, lowest);
+  if (are_floats(raw, best)) return best;
+  return are_floats(raw, doubles) ? std::optional(doubles) : std::nullopt;
+}
+
+/// Finds the axes of one array, whose bounds are known. Distances are in elements.
+template <class U>
+class ShapeSearch {
+ public:
+  explicit ShapeSearch(ByteView elements) : elements_(elements), count_(elements.size() / sizeof(U)) {}
+
+  /// How many variables lie together in each cell.
+  CAIRN_KERNEL std::size_t cell() const {
+    constexpr std::size_t most = 16;
+    const CloseSampler<U> sampler(elements_, most + 1);
+    std::size_t best = 1;
+    for (std::size_t lag = 2; lag <= most; ++lag) {
+      // Short rows gain from their left neighbours too, and cells do not.
+      const std::uint32_t cost = sampler.cost(lag);
+      if (cost + samples < sampler.cost(best) && cost + samples / 4 < sampler.cost(1, lag) &&
+          !starts_with_jumps(lag, 1))
+        best = lag;
+    }
+    return best;
+  }
+
+  /// The lengths of a row and of a plane. One that is not found is the length before it.
+  CAIRN_KERNEL std::pair<std::size_t, std::size_t> row_and_plane(std::size_t cell) const {
+    Best first;
+    const std::size_t longest = std::min(count_ / 4, most_extent * cell);
+    const Sampler<U> rough(elements_, longest + cell);
+    Shortlist uneven;
+    for (std::size_t lag = least_extent * cell; lag <= longest; lag += cell) {
+      if (count_ % lag == 0) {
+        offer(first, lag, cell, cell);
+      } else if (lag >= 4 * least_extent * cell) {
+        uneven.offer(lag, rough.cost(cell, lag));
+      }
+    }
+    uneven.cheapest([&](std::uint32_t lag) CAIRN_KERNEL { return offer(first, lag, cell, cell); });
+    if (first.lag == 0) return {cell, cell};
+
+    // What was found may be many rows.
+    Best second;
+    for (std::size_t n = least_extent; n <= most_extent / 4; ++n) {
+      if (first.lag % (n * cell) == 0 && first.lag / n >= least_extent * cell)
+        offer(second, first.lag / n, cell, cell, first.lag);
+    }
+    const std::size_t row = second.lag != 0 ? second.lag : first.lag;
+    Best plane;
+    for (std::size_t n = least_extent; n <= most_extent / 4 && n * row <= count_ / 3; ++n)
+      offer(plane, n * row, row, cell, row);
+    return {row, std::max(row, plane.lag)};
+  }
+
+  /// Into how many equal parts the slices fall, each of which starts with a jump.
+  CAIRN_KERNEL std::size_t variables(std::size_t slice) const {
+    const std::size_t slices = count_ / slice;
+    if (count_ % slice != 0 || slice < 2 * lanes) return 1;
+    const auto cost_at = [&](std::size_t index) CAIRN_KERNEL {
+      const Sampler<U, 2> sampler(elements_.subspan((index - 1) * slice * sizeof(U), 2 * slice * sizeof(U)),
+                                  slice + 1);
+      return static_cast<double>(sampler.cost(slice) + sampler.cost(1, slice));
+    };
+    std::size_t best = 1;
+    double highest = 4 * samples;
+    for (std::size_t parts = 2; parts <= std::min<std::size_t>(slices / least_extent, 255); ++parts) {
+      if (slices % parts != 0) continue;
+      double jumps = 0;
+      for (std::size_t at = slices / parts; at < slices; at += slices / parts)
+        jumps += cost_at(at) - (cost_at(at - 1) + cost_at(at + 1)) / 2;
+      // So both a part of the true bounds, and false ones among them, score less.
+      const double score = jumps / std::sqrt(static_cast<double>(parts - 1));
+      if (score > highest) highest = score, best = parts;
+    }
+    return best;
+  }
+
+ private:
+  static constexpr std::size_t least_extent = 4;
+  static constexpr std::size_t most_extent = 1024;
+
+  struct Best {
+    std::size_t lag = 0;
+    std::uint32_t cost = UINT32_MAX;
+  };
+
+  /// That tells a row from a diagonal, unless the field is periodic.
+  CAIRN_KERNEL bool starts_with_jumps(std::size_t length, std::size_t unit) const {
+    constexpr std::size_t looks = 32;
+    const auto step_to = [&](std::size_t at) CAIRN_KERNEL {
+      const U step = get<U>(&elements_[at * sizeof(U)]) - get<U>(&elements_[(at - unit) * sizeof(U)]);
+      return std::min<U>(step, -step);
+    };
+    int votes = 0;
+    for (std::size_t look = 0; look < looks; ++look) {
+      const std::size_t at = (1 + mix(look) % (count_ / length - 1)) * length + mix(~look) % unit;
+      const U first = step_to(at), inner = step_to(at + length / unit / 2 * unit);
+      votes += (first > inner) - (first < inner);
+    }
+    return votes > int{looks} * 9 / 16;
+  }
+
+  /// In smooth data any short distance is cheap. But only along a new axis is it cheaper than half of it.
+  template <class... Lags>
+  CAIRN_KERNEL std::uint32_t offer(Best& best, std::size_t lag, std::size_t unit, Lags... known) const {
+    const CloseSampler<U> sampler(elements_, (std::max(lag, count_ / 16) + ... + known));
+    const auto cost_at = [&](std::size_t at)
+                             CAIRN_KERNEL { return sampler.cost(at) + sampler.cost(known..., at); };
+    const std::uint32_t doubt =
+        (count_ % lag == 0 ? 0 : samples) + (starts_with_jumps(lag, unit) ? 0 : 4 * samples);
+    const std::uint32_t cost = cost_at(lag);
+    // Several planes can look a little better than one.
+    const std::uint32_t lead = best.lag != 0 && lag % best.lag == 0 ? 2 * samples : 0;
+    if (cost + doubt + lead < best.cost && cost + samples / 2 + doubt / 4 < cost_at(lag / unit / 2 * unit))
+      best = {lag, cost + doubt};
+    return cost;
+  }
+
+  ByteView elements_;
+  std::size_t count_;
+};
+
 }  // namespace
+
+std::optional<FoundArray> find_array(ByteView raw, std::uint64_t skipped) {
+  // Fewer bytes gain less from a shape than they lose by frames of their own.
+  if (raw.size() < 96 * KiB) return std::nullopt;
+  const auto grid = with_isa(best_isa(), [&]() CAIRN_KERNEL { return guess_floats(raw); });
+  if (!grid) return std::nullopt;
+  const auto axes = [&]<class U>(U) {
+    return with_isa(best_isa(), [&]() CAIRN_KERNEL {
+      const ShapeSearch<U> search(raw.subspan(grid->head));
+      const std::size_t cell = search.cell();
+      const auto [row, plane] = search.row_and_plane(cell);
+      return std::array{cell, row, plane, cell == 1 && skipped == 0 ? search.variables(plane) : 1};
+    });
+  };
+  const auto [cell, row, plane, variables] = grid->width == 8 ? axes(std::uint64_t{}) : axes(std::uint32_t{});
+  if (plane == 1) return std::nullopt;
+  const std::size_t into_plane = (skipped + grid->head) / grid->width % plane;
+  const std::size_t head = grid->head + (plane - into_plane) % plane * grid->width;
+  const std::size_t planes = (raw.size() - head) / grid->width / plane / variables;
+  return FoundArray{
+      head,
+      {grid->width == 8 ? Type::f64 : Type::f32, {variables, planes, plane / row, row / cell, cell}},
+      variables * planes * plane * grid->width};
+}
 
 std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa, LastSearch* last) {
   LastSearch none;

@@ -33,6 +33,15 @@ struct LastSearch {
 std::optional<Prospect> find_grid(ByteView raw, const FrameHint& hint, Isa isa = best_isa(),
                                   LastSearch* last = nullptr);
 
+struct FoundArray {
+  std::size_t head = 0;  ///< Bytes before its first whole plane.
+  Layout layout;         ///< Variables, planes, rows, columns, and variables in each cell.
+  std::size_t bytes = 0;
+};
+
+/// Guesses the shape of floats that are one array, or a part of one that starts `skipped` bytes into it.
+std::optional<FoundArray> find_array(ByteView raw, std::uint64_t skipped = 0);
+
 /// The share of its size that `raw` would keep if each byte were entropy coded alone.
 double entropy_share(ByteView raw);
 

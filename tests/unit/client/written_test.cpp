@@ -15,7 +15,8 @@ namespace {
 class Job {
  public:
   explicit Job(std::uint32_t ranks) : writes(ranks) {
-    for (std::uint32_t rank = 0; rank < ranks; ++rank) logs_.emplace_back(rank, put_);
+    for (std::uint32_t rank = 0; rank < ranks; ++rank)
+      logs_.emplace_back(rank, [this](const auto& key, ByteView bytes, const auto&) { put_(key, bytes); });
   }
 
   void write(std::uint32_t rank, std::uint64_t offset, const std::string& bytes, bool keep = false) {
