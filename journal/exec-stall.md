@@ -30,7 +30,7 @@ On an idle machine, three runs of `bench/exec.sh DIR stall` gave 1.02, 0.97 and 
 ## Where the links are the limit
 
 With links of 25 MB/s, the library's typed blocks get the modelled codec and shrink 2.01 times. The same bytes as files shrank 1.69 to 1.84 times, and stalled 1.23 to 1.37 times as long
-(one checkpoint each, at a load of 55, which takes the better narrow codec away too). So both goals are missed there.
+(one checkpoint each, at a load of 55, which takes the better narrow codec away too). So both goals were missed there.
 
 The packer was made to guess a group of floats from the survey's grid. That is in the history, and was taken out again. At the best effort:
 
@@ -41,7 +41,37 @@ The packer was made to guess a group of floats from the survey's grid. That is i
 | Athena++ | 4.06 | 3.84 |
 | LAMMPS | 2.06 | 2.10 |
 
-It took about three times the CPU, and would have met the goal only for made-up data. Real files need their boxes' bounds, which the sizes of the program's calls might give.
+It took about three times the CPU, and would have met the goal only for made-up data. Real files need their boxes' bounds, which the program's calls give.
+
+### Shapes from the calls' bounds
+
+The log notes where a large call, or a run of equal ones, starts and ends. While the packer has time to model, it cuts the log there, guesses each stretch's shape, and packs it as a typed block, neighbours included.
+The frames are then given to the log's blocks, so the format is the same. Otherwise pieces pass uncut. A guess takes 0.1 to 1 ms for 0.3 to 6 MB. The narrow codecs still make their own guess, and a wrong shape loses to them.
+
+These calls were replayed into a cluster at the best effort, and read back. The search was tuned on the same data, so other programs may do worse.
+
+| | Before | Now | As typed blocks |
+|---|---|---|---|
+| A checkpoint of AMReX's Rayleigh-Taylor, step 40 | 1.958 | 2.453 | 2.514 |
+| Its step 0, which is nearly constant | 23.91 | 23.89 | 39.69 |
+| Athena++'s blast, step 120 | 5.225 | 5.289 | 5.295 |
+| LAMMPS, 42,592 atoms | 2.050 | 2.119 | 2.119 |
+| Rayleigh-Taylor's boxes, each behind a header | 1.495 | 2.219 | 2.219 |
+| The same, a call for each variable | 1.581 | 2.184 | 2.219 |
+| The same, with a cell's variables together | 1.419 | 2.064 | 2.118 |
+| The same in float32 | 2.227 | 3.354 | 3.358 |
+| Athena++'s turbulence; Dedalus | 1.269; 1.315 | 1.331; 1.470 | 1.331; 1.470 |
+| Meep, with record marks around each variable | 1.293 | 2.948 | 2.973 |
+| Rayleigh-Taylor's boxes, all in calls of 8 KiB | 1.581 | 1.597 | 2.219 |
+| A text table; a program's code, in calls of 100 to 300 kB | 2.734; 2.290 | 2.741; 2.260 | |
+
+AMReX itself, under a `cairn exec` that was built with the best effort, gave 2.45, and the same files as without Cairn. At a load of 200 the default gave 1.72, since a crowded writer does not model.
+
+What failed:
+
+- The cheapest distance is not the row. In smooth data any short one is cheap, so a row must be cheaper than half of itself. Then diagonals won (35 for 36), until a jump at each row's start counted.
+- Three planes could look better than one. In Meep's first variable, that cost 15%. A multiple must now win by a margin.
+- A mark between two variables parted them, and equal arrays of 110 kB fell from 2.40 to 1.46. Such a mark is now stored out of turn, which gives 30.
 
 ## Against a slow file system
 

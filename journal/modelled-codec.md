@@ -159,3 +159,20 @@ On one busy machine with four nodes, a cell of Rayleigh-Taylor took 0.75, 0.70 a
 
 **The format's page.** A tester (a model) wrote a decoder from the page alone, and it failed on all 14 samples, at the second variable. The page gave a variable's first cell no taps, but the code
 predicts it by the value before. With that one change, all have the right checksum. They use every operation, kind of row and escape, but no guide into a row that is a copy.
+
+## What float32 and the stall still lack
+
+On float32, the encoder spends about a fifth of its time on symbols and tails, a sixth on the backward pass, a fifth on stencils and escapes, a sixth on the fit, and under a tenth on the careful level.
+The decoder's loop over plain cells has about 125 instructions, and the vectors' work on each row takes a third of its time. So 300 MB/s, or 13 ns a value, needs about 4 instructions a cycle at 3.7 GHz.
+A core whose twin thread is busy does not give that: at a load of 140, the four data sets encoded at 145 to 190 MB/s and decoded at 230 to 335. Doubles ran at 360 to 405 and 530 to 760.
+Clearly more needs several cells in a vector, which is another format.
+
+| Change, timed beside the old code on one CPU | Effect |
+|---|---|
+| Up to five vectors go through a stencil's terms together | About 3% of the walk, both ways |
+| Clang no longer turns conditional moves into branches | About 3% more for the decoder |
+| A dividend that is always large, so that the division has no random branch | About 1% of the encoder. Dropped |
+| A table of reciprocals for that division | The backward pass took 23% longer. Dropped |
+
+The stall's floor is 0.548 of the raw bytes' time: 1/2.19, times 16/14 for parity, times 1.05 for headers, which the shapers' counters confirm at an MTU of 1,500. So 0.58 leaves 0.15 s for 250 MB a rank, and 0.29 s for 500.
+The fast codec's own stall is 0.09 s over its floor, for the first segment and the commit. The narrow segments that fill the links at the start cost up to 0.13 s (computed). Neither grows with a rank's bytes, and at the lab's 5 GB they would be 0.002.

@@ -135,6 +135,23 @@ Three of the runs allowed three more levels of refinement, which changed neither
 The CPU time alone is 1.4% of the interval in memory, and 3.1% with the disk. But even a blocking commit adds 2.3 points more than it blocks, with nothing of the library running beside the solver. The drain then runs on
 the same machine, whose 32 CPUs are probably twin threads of 16 cores, and on a site it would not. Less that, memory would add about 1.8% and the disk 5%. That is inferred, and not measured.
 
+### Where that CPU goes
+
+One rank saved 40 MB on one CPU, over 16 capped links, at a load of about 100. These are medians of five versions after the first.
+
+| | Its puts, ms of CPU | Background, ms | Sleeps | Page faults |
+|---|---|---|---|---|
+| Memory | 12 | 23 | 214 | 460 |
+| 16 MiB and the disk | 14 | 42 | 452 | 9 |
+
+The network's thread has about 85% of the background's samples in both, and the calls to the disk have 2.5% of all. So the disk's row is dear because of its 16 MiB, which make shards a quarter as large, and so four times as many messages.
+The default memory has whole shards. The time blocked with a disk is probably the disk's: 12 ranks write about 200 MB to one.
+
+The page faults were from clearing a codec's workspace for each version's new thread. One is now handed on, which leaves about 10. That is about 1 ms (computed).
+
+By the profile, compressing takes 10 ms, checksums and parity 3, AES 3, and `sendmsg` 7, with the bridge and the shaper. That floor is 23 of the 35 ms, or 0.4% of an interval of 6.4 s, against 0.55% now.
+So no cut of CPU can take 4% to 1.5%. What is left to cut is the waking of the network's thread, about three times for each shard.
+
 ## The blocking stall, against 0.4.0
 
 0.4.0 and 94efb6e, which has the spool and the modelled codec, ran `cairn bench` in turn on 32 EPYC cores: 16 nodes in memory, uncapped links, TLS, no wrong byte.

@@ -58,7 +58,7 @@ def test_a_save_on_them_drops_their_logs(shared: Cluster, run: str, files: dict[
     assert info(shared, run, 2)["blocks"] == info(shared, run, 3)["blocks"]
 
 
-def test_variables_that_follow_from_others_take_little_room(shared: Cluster, run: str, tmp_path: Path) -> None:
+def test_derived_variables_take_little_room(shared: Cluster, run: str, tmp_path: Path) -> None:
     """Each file is one call. The boxes straddle the log's blocks, and the marks shift their alignment."""
     noise, side = random.Random(1), 30
     calls: list[bytes] = []
