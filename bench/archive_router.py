@@ -118,6 +118,8 @@ class Router(BaseHTTPRequestHandler):
             self.ask_one(path)
         else:
             self.ask_all()
+        for link in self.links:  # All routers' idle ones would be more than a service takes.
+            link.close()
 
     do_GET = do_HEAD = do_PUT = do_POST = do_DELETE = route
 

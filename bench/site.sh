@@ -52,7 +52,7 @@ if ((${#services[@]} > 1)); then
   endpoint=http://127.0.0.1:7431
   router=("$(dirname "$0")/archive_router.py" 7431 "${services[@]/%/:7430}")
   [[ $role$number != archive0 ]] || router+=(--keep-cap "$rate")
-  [[ $role == client ]] || setpriv --pdeathsig TERM "${router[@]}" &
+  [[ $role == client ]] || exec setpriv --pdeathsig TERM "${router[@]}" &
   rate=0
 fi
 export AWS_ACCESS_KEY_ID=cairn AWS_SECRET_ACCESS_KEY=$secret

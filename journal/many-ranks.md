@@ -113,8 +113,28 @@ Whether the stand-in's smaller socket buffers cost some of that rate is not know
 
 ## On real machines again
 
-**The questions, written before the run.** Since then came [shares by speed](shares-by-speed.md), the [early index](early-index.md) and [one reader for a crowded host](restart-at-scale.md). They were tried on at most 32 real nodes.
+**The questions, written before the run.** Since then came [shares by speed](shares.md), the [early index](early-index.md) and [one reader for a crowded host](restart-at-scale.md). They were tried on at most 32 real nodes.
 
 1. Do they hold with 64 nodes and 8,000 ranks, for which the goals are stated? The meeting and the commit grow with the ranks, and the tail with the count of nodes.
 2. With the archive on twelve machines (`bench/archive_router.py`), does the lab's loop run at 95% of its rate?
 3. What do two dead nodes cost now, and how soon is their repair done?
+
+**The run** was of 4dc6208, with TLS, and read no wrong byte. These machines were faster than the last: the floor stalled for 4.5, 4.2 and 4.1 s, and restarted in 6.8, 3.7 and 4.0, with 67 GB.
+
+| 8,000 ranks; seconds | 64 GB, back to back | 64 GB every 8 s, on new nodes | 4 KiB a rank |
+|---|---|---|---|
+| Stalls | 7.6, 6.0, 5.9, 4.3, 5.0 | 6.6, 6.7; a node dies: 5.5; the coordinator too: 10.2; 5.0 | 1.6, then 0.43 to 0.72 |
+| The commits in them | 0.11, 0.35, 0.09, 0.14, 0.13 | 0.12, 0.11; 0.83; 4.2; 0.08 | 0.13 to 0.37 |
+| A rank's CPU, ms | 66, then 18 to 22 | | |
+| Restart | 12.3 | 5.2, with two nodes dead | |
+| A cell during a checkpoint, p99 | 0.45 | 0.40 | |
+
+- **While all nodes work, they take 15 to 17 GB/s,** which is the floor's rate, and a version's bytes need 3.2 s of that. The rest is a tail of one or two nodes that are losing a fifth to a half of their CPU time to their hosts.
+  Each time they are others, so shares that were learned miss them. Where writers left such a node's shards out, their repair moved over 10 GB during the next checkpoint.
+- **The first restart** met for 2 s, moved nearly all in 3, and waited 7 s for one such node, which sent 60 MB/s. It was not judged slow. The second had no such tail.
+- The coordinator's part of a commit was 11 to 30 ms, and once 117. Telling 8,000 ranks took 56 to 102.
+- **After the second death** the commit waited 4 s for the repair of stripes that had lost two shards. Versions that lack only the dead nodes' shards wait for `replace_after`, and no repair of them was under way.
+
+**The loop failed twice.** The first time, our own script had left the last test's router running, with its cap of 128 MB/s. Routers also kept more idle connections than a service takes. That wasted five minutes.
+The second time, 10.8 GB were to drain every 10 s at 1.5 GB/s, and the services could take 1.2 to 1.4. The first three versions were persisted after 12, 17 and 34 s, and the fifth stalled for 24 s, so we stopped.
+Nine sound nodes were judged to have a slow way to the archive, and the archive took about twice the third version's bytes. It also stood nearly idle for 2 to 3 s at the end of each version. So this time the drain was the limit.
