@@ -41,6 +41,7 @@ def test_a_step_is_a_whole_number(shared: Cluster, word: str) -> None:
 def test_a_mistaken_step_gets_a_hint(shared: Cluster, run: str) -> None:
     save_steps(shared, run, 2, 100, 200)
     assert "give step:100" in shared.run("get", run, 100, "data", code=NOT_FOUND).err
+    assert "give step:100" in shared.run("put", run, 9, "--base", 100, code=NOT_FOUND).err
     assert "100 and 200" in shared.run("get", run, "step:150", "data", code=NOT_FOUND).err
     shared.run("mark", run, "step:200", "unfit")
     assert "version 3 has it, but is unfit" in shared.run("get", run, "step:200", "data", code=NOT_FOUND).err

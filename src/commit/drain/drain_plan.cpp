@@ -297,16 +297,21 @@ void DrainPlan::start_publishing() {
   for (const TxnId txn : ledger.unpublished()) {
     if (checked_ && published_.size() < most_published) published_.push_back(ledger.at(txn));
   }
+  // A deletion may take many entries. Only the run's own versions wait for those.
+  const bool backlog = published_.size() == most_published;
+  const std::size_t most = backlog ? 2 * most_published : most_published;
   LogPayload payload{ledger.cluster().founding};
   std::set<std::string_view> held_up;
   std::set<TxnId> drained;
   std::size_t seen = 0;
   for (const auto& [order, txn] : ledger.unpersisted()) {
-    if (archive_failed_ || seen == drained_.size() || published_.size() == most_published) break;
+    if (archive_failed_ || seen == drained_.size() || published_.size() == most) break;
     const Record& record = ledger.at(txn);
     seen += drained_.count(txn);
     if (giving_way_.contains(txn)) continue;
-    if (!drained_.contains(txn) || unchecked_.contains(txn)) held_up.insert(record.run);
+    if (!drained_.contains(txn) || unchecked_.contains(txn) ||
+        (backlog && ledger.has_unpublished(record.run)))
+      held_up.insert(record.run);
     if (held_up.contains(record.run)) continue;
     published_.emplace_back(record).state = State::persisted;
     published_.back().times.persisted = state_.wall;

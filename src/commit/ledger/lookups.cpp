@@ -19,15 +19,6 @@ struct Page {
   void add(const Item& item) { bytes += serial::encode(items.emplace_back(item)).size(); }
 };
 
-/// For one who has given a step where an ID belongs.
-std::string step_hint(const Ledger& ledger, const Ledger::Run& run, VersionId id) {
-  const Record* meant =
-      std::in_range<std::int64_t>(id) ? version_at(ledger, run, static_cast<std::int64_t>(id)) : nullptr;
-  if (meant == nullptr) return "";
-  return fmt::format("; for step {0}, which is version {1}, give step:{0} (in a program, at_step)", id,
-                     meant->version);
-}
-
 /// What the run has instead of a fit version of that step on its line.
 std::string instead_of_step(const Ledger& ledger, const Ledger::Run& run, std::int64_t step) {
   const RunLine line(ledger, run);
@@ -47,6 +38,14 @@ std::string instead_of_step(const Ledger& ledger, const Ledger::Run& run, std::i
 }
 
 }  // namespace
+
+std::string step_hint(const Ledger& ledger, const Ledger::Run& run, VersionId id) {
+  const Record* meant =
+      std::in_range<std::int64_t>(id) ? version_at(ledger, run, static_cast<std::int64_t>(id)) : nullptr;
+  if (meant == nullptr) return "";
+  return fmt::format("; for step {0}, which is version {1}, give step:{0} (in a program, at_step)", id,
+                     meant->version);
+}
 
 void check_exists(const Ledger& ledger, const std::string& run) {
   if (!ledger.exists(run)) fail(Errc::not_found, "no such run: {}", quote(run));

@@ -6,6 +6,9 @@
 
 namespace cairn::commit {
 
+/// For one who has given a step where an ID belongs.
+std::string step_hint(const Ledger& ledger, const Ledger::Run& run, VersionId id);
+
 /// The most items in one answer.
 constexpr std::size_t page_size = 1000;
 /// A page also ends with the item that takes it past this.

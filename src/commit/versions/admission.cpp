@@ -31,7 +31,8 @@ std::string team_of(const Report& report) {
 Status check_can_open(const Ledger& ledger, const OpenVersions& versions, const std::string& run,
                       std::optional<VersionId> base) {
   if (base && !ledger.run(run).readable.contains(*base))
-    return failure(Errc::not_found, "run {} has no committed version {} to be a base", quote(run), *base);
+    return failure(Errc::not_found, "run {} has no committed version {} to be a base{}", quote(run), *base,
+                   step_hint(ledger, ledger.run(run), *base));
   if (Status full = check_quotas_allow_any(ledger, run); !full.ok()) return full;
   if (versions.all().size() < limits::open_versions) return {};
   return failure(Errc::refused, "{} versions are open, which is the limit; finish or abort some first",

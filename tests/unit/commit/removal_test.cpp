@@ -95,6 +95,22 @@ TEST_F(Site, TheArchiveLosesADeletedRunsNewestVersionLast) {
   }
 }
 
+TEST_F(Site, ALongDeletionKeepsNoOtherRunFromBeingPersisted) {
+  load(1000);
+  watch = [this](NodeId node, const Relay::Effects& effects) {
+    for (const auto& [id, task] : effects.started) {
+      if (std::holds_alternative<DrainTask>(task)) relays[node].finished(id, {});
+    }
+  };
+  ask(query::Remove{"run", {}, ask(query::PlanRemove{"run"}).records.at(0).txn});
+  Report writer = finished(writer_of(1, 1));
+  writer.run = "other";
+  report(0, writer);
+  settle(20);
+  EXPECT_EQ(ask(query::Newest{"other"}).records.at(0).state, State::persisted);
+  EXPECT_TRUE(Ledger(catalog).has_unpublished("run"));
+}
+
 TEST_F(Site, ACoordinatorThatFindsOnlyTheDecisionDeletesTheRun) {
   load(3);
   Ledger ledger(catalog);
