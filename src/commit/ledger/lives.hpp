@@ -7,7 +7,7 @@
 namespace cairn::commit {
 
 /// Record::life for the run's next version.
-std::uint32_t life_of(const Ledger& ledger, const std::string& run);
+std::uint64_t life_of(const Ledger& ledger, const std::string& run);
 
 /// Takes out of the report what its Store has opened of a deleted run.
 void forget_deleted(const Ledger& ledger, Report& report);

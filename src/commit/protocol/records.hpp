@@ -114,7 +114,7 @@ struct Record {
   bool abandoned = false;    ///< Set only in answers.
   Actor saver;               ///< Without the job and batch job, which are above.
   Millis expired{0};         ///< When a standing rule pruned it, since 1970.
-  std::uint32_t life = 0;    ///< Above that of every deleted run of the same name.
+  std::uint64_t life = 0;    ///< Above that of every deleted run of the same name.
 
   std::optional<VersionId> base_id() const { return base ? std::optional(base->version) : std::nullopt; }
   bool inherits() const { return base && base->lenders == 0; }

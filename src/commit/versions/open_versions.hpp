@@ -38,8 +38,8 @@ struct OpenVersion {
   /// Its room when full nodes last cost another version, and the order from which versions had yet to open.
   std::pair<std::uint64_t, std::uint64_t> cleared{0, UINT64_MAX};
   Millis look_wait{0};  ///< For how long, without a break, nodes have held its shards until they may evict.
+  std::optional<Quota> quota;  ///< The one that blocks it, if any does.
   bool blocked = false;
-  std::optional<Quota> quota;    ///< The one that blocks it, if any does.
   bool drain_lags = false;       ///< When it opened, half of the buffer was waiting for the drain.
   bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
   bool surveyed = false;         ///< A repair has replaced the receipts' holdings.
