@@ -26,7 +26,8 @@ def test_a_node_whose_start_was_never_recorded_is_found(cluster: Cluster) -> Non
         cluster.down()
         assert not group_alive(group)
     finally:
-        cluster.pid_file(0).write_text(f"{group}\n")
+        if group_alive(group):
+            cluster.pid_file(0).write_text(f"{group}\n")
 
 
 def test_up_spares_another_clusters_client_file(shared: Cluster, tmp_path: Path) -> None:
