@@ -72,3 +72,17 @@ eight nodes share it. The stages would have to overlap, with sorted runs sent wh
 |---|---|---|
 | The coordinator takes 0.2 s for 100,000 writers | Begin 0.27 to 0.39, failover 0.18 to 0.34, finish 0.22 to 0.27. The early receipts take another 0.18 to 0.27 | These count a whole second, and one of mere writing takes 0.13 to 0.20. The rest is 1 to 2 µs a rank, for decoding, fresh memory and misses of the cache. Its longest step is now 0.06 to 0.11 s |
 | 0.5 ms of a rank's CPU for a tiny version | 1.2 | Four round trips and a thread's start and end make over a dozen wake-ups, of [about 45 µs each](many-ranks.md). No function stands out |
+
+## An independent test
+
+A tester (a model) found one race by reading, and staged it in a unit test. Keys that fit in the early receipt may outgrow it when they are revised, and then travel apart from the last receipt. If the early build's call came between the two,
+the home put the first keys over the revised ones. Every later build would have failed until the deadline. It now keeps the revised ones.
+
+| Also tried | Result |
+|---|---|
+| 80 commits of three ranks on 8 nodes, two or three of them paused, with 1 to 3,000 keys, bases and reuse. In most, the coordinator, a member or a rank failed within 1.5 s, a rank aborted, or two had one key | Every outcome matched the record, every version read back and became whole, and no following job was refused |
+| 60 faults in the harness | No violation |
+| Are repairs after a commit more frequent? 256 ranks, 8 nodes on 8 MB/s, old and new side by side | 9 of 30 versions, and 6 before, which says little. In each run, all shards that were left out were ranks' data for one node, which lagged by over a second. None was a page |
+| 4,000 seeds of the simulator | One made no progress, by a fault of the model. Six of ten nodes had retired, and each query of a restart began at a dead one and waited 400 ms at each, with 2 s in all. The library keeps the node that answered, and leaves one that refuses. With the model doing so, 6,000 passed |
+
+A discarded index's pages are still counted only on their nodes.

@@ -49,3 +49,22 @@ stalls were then 8.4, 3.8 and 6.7 s: by calculation, the third version had lost 
 - A coordinator's first checkpoint of one-segment ranks gains nothing, and a failover forgets the shares. A later job's first version has them.
 - Slow nodes keep their trials. A share takes seconds to fall, does not move what is already on its way, and tells readers nothing.
 - A version of more than about half of the buffer gets equal shares for its last part.
+
+## An independent test
+
+A tester (a model) found that the waste ignored racks. It took a node of 12 for a tenth of the room. In four racks every stripe has a shard in each, so the node's two neighbours take all of its part, and it is a third.
+A unit test now grows a version to nine tenths of the buffer with the real stripes. A node takes 104% of its grant:
+
+| The fullest node needed | A slow node | A relief of 55 | Of 90 |
+|---|---|---|---|
+| Four racks of 3 | 121% | 110% | 111% |
+| Four racks of 4 | 120% | 107% | 109% |
+
+The cost now comes from the striping with and without the node, and all fit. The price is that such clusters go back to their slow nodes sooner. This was not run on a cluster.
+
+| Doubt | From reading |
+|---|---|
+| The minute between surveys delays a repair | No. A node's return, damage, and any change of slots or members each end the rest, and it needs every missing shard's node to be down |
+| A client sets `PutShard.repairs` | A changed library can, for a version that it may write, and so fill the nodes' reserve. It could before, by a lower priority or the index's rank. Only counting each version's bytes on the nodes would end that |
+| `PutShard.yields` | It only adds a refusal, which leaves a shard missing in the survey's result. The commit judges that result |
+| The fault harness lets uploads through for open versions | The product lets those wait for room on a node that is within a segment of eleven twelfths. On the harness's nodes of 16 MiB, its three quarters are stricter. On nodes beyond 48 MiB they would be laxer |
