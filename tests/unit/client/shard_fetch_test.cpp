@@ -36,7 +36,7 @@ class Fetch : public testing::Test {
     std::vector<Address> listening;
     for (NodeId node = 0; node <= spare; ++node) {
       net::Router router;
-      router.on_call<protocol::ReadShard>([this, node](const auto& request, auto call) {
+      router.on_call<protocol::ReadShard>([this, node](const auto& request, const auto& call) {
         if (const auto last = readers[node].exchange(call.peer); last != 0 && last != call.peer)
           second_reader = true;
         serve(node, request, call);
