@@ -55,6 +55,7 @@ RoomAllocator::RoomAllocator(const CoordinatorState& state, OpenVersions& versio
   for (const OpenVersion* version : line) {
     if (!of_leading_run(*version) && !version->finished()) others_ = less(others_, version->room());
   }
+  keepable_ = others_;
 }
 
 bool RoomAllocator::note_quota(OpenVersion& version) {
@@ -83,7 +84,7 @@ void RoomAllocator::serve_all() {
 std::uint64_t RoomAllocator::offer_in_line(const OpenVersion& version, bool waits) const {
   // Room is kept from those whose wait could end in an abort only while the drain will end that wait.
   const bool yields = shares_.large_ones_drain() || (waits && !leads(version) && &version != first_);
-  const std::uint64_t kept = yields ? shares_.kept_from(version.record.run) : 0;
+  const std::uint64_t kept = yields ? std::min(keepable_, shares_.kept_from(version.record.run)) : 0;
   if (leads(version)) return less(free_, kept);
   // One that will not wait is not refused for the half.
   if (!waits) return less(queue_, kept);

@@ -45,6 +45,7 @@ class RoomAllocator {
   std::uint64_t free_;             ///< For the leading run, which waits behind no other.
   std::uint64_t queue_;            ///< For the rest: none once a version ahead of them lacks room.
   std::uint64_t others_;           ///< What is left of their half.
+  std::uint64_t keepable_ = 0;     ///< That at first. Modest runs could not take more, if it were kept.
 };
 
 }  // namespace cairn::commit

@@ -208,6 +208,17 @@ TEST_F(Standstill, RoomIsKeptForTwoVersionsOfASmallRun) {
   EXPECT_GE(verdicts.at(4).allowed, 200 * MiB);
 }
 
+TEST_F(Standstill, NoRoomIsKeptThatASmallRunCouldNotTake) {
+  commit(1, "small", 60 * MiB);
+  commit(2, "earlier", 700 * MiB);
+  Writing& leader = begin(3, "leader", "a", 1000 * MiB);
+  begin(4, "second", "b", writable(4 * GiB) / 4);
+  begin(5, "third", "c", writable(4 * GiB) / 4);
+  leader.wanted = writable(4 * GiB) / 2 - 770 * MiB;
+  live(1s);
+  EXPECT_GE(verdicts.at(3).allowed, leader.wanted);
+}
+
 TEST_F(Standstill, NewSmallRunsOverdrawAFullBufferOnlyByALittle) {
   commit(1, "earlier", 2000 * MiB);
   begin(2, "large", "a", writable(4 * GiB) - 2000 * MiB).wanted += MiB;
