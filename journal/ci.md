@@ -59,6 +59,11 @@ Python's audit hook tells which signals the test itself sent. The fault harness'
 - xdist once ran a worker outside its main thread, where no handler can be set. By its source, only `-v` allows that, and it is now prevented. 48 tries did not repeat it.
 - The object service and the nodes exit 0 on SIGTERM, so such an exit counts as a death too. A stray SIGTERM would explain the service that once vanished without a trace.
 
+## Why not 22 minutes
+
+A whole run needed 46,600 core-seconds at f79659a, with half of clang-tidy's units skipped, which is 24.3 minutes of 32 cores. The system tests are 28,700 of that, and the five builds 8,100.
+A profile of 24 tests under each sanitizer is flat: page faults take 20 to 27%, system calls 24 to 28%, Python 12 to 17%, and no function of ours over 3%. So only fewer tests, or fewer builds, would reach the goal.
+
 ## Tried and left: pool threads on demand
 
 An idle node then has 36 threads, not 70, and 40 to 53 after one version. But three of the six tests of thread limits fail: a node whose spare threads others have taken can neither commit nor fail over.
@@ -88,6 +93,7 @@ No wait can rule out a pause within the step, and allowing for one would excuse 
 | 16605ac | `.ci/run` on an idle machine | 24 | | Passed | |
 | f79659a | `.ci/run`, beside the recorded check | 27 | 46,600 | Passed | |
 | f79659a | `.ci/run` on an idle machine | 26 | | Failed | One by chance: TSan reported a race in `store_test`. See below |
+| e893741 | `.ci/run`, beside other builds and tests at a load of up to 490 | 47 | | Failed | Three always: a long line, three findings of clang-tidy, and two new classes that the list of exports lacked. Three by chance, of 4,409 system tests and the unit tests. Room was kept for small runs that could not take it, so a version that fitted waited for a held drain; that is fixed in the product. A test recorded its node again after stopping it, which then counted as a death. And ASan missed a pointer of a test's network thread that ran on at the exit; that is inferred, and the thread now ends first |
 
 **The race that was none.** A file and its folder are synced side by side. Both syncs failed, and one thread left a copy of its error for the other. Copies of a `std::runtime_error` share their
 message, and libstdc++ counts the owners in code that is built without TSan. So it saw one thread read the text and the other delete it, with no order between them. Ten lines repeat that every time, and

@@ -3,7 +3,7 @@
 set -euo pipefail
 
 echo "== The library exports only the public API"
-classes='Store|Run|Version|Array|Transaction|Commit|Error|ErrorOf|strides_of|cells_within'
+classes='Store|Run|Version|Array|Transaction|Commit|GetQueue|Series|Error|ErrorOf|strides_of|cells_within'
 if nm -DC --defined-only "$PREFIX/lib/libcairn.so" | cut -d' ' -f3- |
   grep -vE "^cairn_|^((typeinfo|typeinfo name|vtable) for )?cairn::($classes)\b"; then
   exit 1

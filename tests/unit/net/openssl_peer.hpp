@@ -56,9 +56,9 @@ class OpenSslPeer {
     static const Identity identity("a secret");
     static const TlsContext serving = server_context(identity.secret, "localhost");
     static const TlsContext asking = identity.client_context();
-    static auto* const loops = new Loops(1);
+    static Loops loops(1);
     const bool client = role == Role::client;
-    cairn = encrypt(std::make_unique<WireStream>(wire), *loops->next(), client ? asking : serving, role,
+    cairn = encrypt(std::make_unique<WireStream>(wire), *loops.next(), client ? asking : serving, role,
                     identity);
     ssl.reset(SSL_new((client ? serving : asking).get()));
     SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
