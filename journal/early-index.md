@@ -86,3 +86,8 @@ the home put the first keys over the revised ones. Every later build would have 
 | 4,000 seeds of the simulator | One made no progress, by a fault of the model. Six of ten nodes had retired, and each query of a restart began at a dead one and waited 400 ms at each, with 2 s in all. The library keeps the node that answered, and leaves one that refuses. With the model doing so, 6,000 passed |
 
 A discarded index's pages are still counted only on their nodes.
+
+## On an idle machine
+
+Three runs of `bench/commits.sh` at 4dc6208. 8 KiB on 8 ranks stalled for 7.3 to 7.7 ms, and 8,000 simulated ranks committed in 49 to 52 ms, or 58 at worst. Two million blocks took 0.46 to 0.50 s, which is 7.4 to 8.1 times the same bytes in large ones.
+With 100,000 writers the coordinator needed 0.27 to 0.28 s for a begin, 0.20 to 0.21 for a failover, 0.17 to 0.19 for the keys and 0.19 to 0.20 for the finish.

@@ -67,6 +67,9 @@ These calls were replayed into a cluster at the best effort, and read back. The 
 
 AMReX itself, under a `cairn exec` that was built with the best effort, gave 2.45, and the same files as without Cairn. At a load of 200 the default gave 1.72, since a crowded writer does not model.
 
+On an idle machine with links of 25 MB/s, the default effort then gave the benchmark's files 1.94 to 1.97, against 2.02. In three runs, blocks stalled 1.09, 1.07 and 1.07 times as long as the library's calls,
+rows 1.14, 1.07 and 1.03, and the stream 1.07, 1.03 and 1.03. With no cap all lay from 1.01 to 1.11, where they had lain from 0.97 to 1.10 before the guess.
+
 What failed:
 
 - The cheapest distance is not the row. In smooth data any short one is cheap, so a row must be cheaper than half of itself. Then diagonals won (35 for 36), until a jump at each row's start counted.

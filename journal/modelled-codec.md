@@ -176,3 +176,6 @@ Clearly more needs several cells in a vector, which is another format.
 
 The stall's floor is 0.548 of the raw bytes' time: 1/2.19, times 16/14 for parity, times 1.05 for headers, which the shapers' counters confirm at an MTU of 1,500. So 0.58 leaves 0.15 s for 250 MB a rank, and 0.29 s for 500.
 The fast codec's own stall is 0.09 s over its floor, for the first segment and the commit. The narrow segments that fill the links at the start cost up to 0.13 s (computed). Neither grows with a rank's bytes, and at the lab's 5 GB they would be 0.002.
+
+**On an idle machine** of an older kind (2.4 GHz), f79659a and 65a005d ran three times in turn. Their speeds varied by a third from run to run, and showed no difference: float32 encoded at 84 to 143 MB/s and decoded at 135 to 282,
+and arrays of doubles at 136 to 233 and 293 to 547. With 500 MB a rank, a first version stalled for 0.572 to 0.579 of the raw bytes' time. The second, which meets the first's drain, took 0.585 to 0.605.

@@ -102,3 +102,8 @@ Windows had grown to their limit of 128 MB, because a drain that waited for a lu
 - **A node that loses half of its time to its host keeps a small window.** The fourth machines had one, and restarts took 4.2 to 7.1 s; their floor was not timed. In the slowest, that node's window
   stayed under 5 MB for five seconds, with a third of its cores idle. A guess: one resent packet in a round of three halves the allowed queue, which recovers slowly.
 - Sound nodes still try their links as a restart ends: 1.9 GB on 32 nodes.
+
+## One machine with one disk
+
+16605ac and 4dc6208 ran three times in turn on an idle machine: 16 nodes, 32 ranks, 3 GB of mesh, two readers and TLS. Later stalls took 0.84 to 1.02 s and 0.83 to 0.92, so the fifth that had been lost in between is back.
+Restarts took 0.58 to 0.61 s with both. A cell's p99 during a checkpoint was 46, 31 and 49 ms, and then 13, 28 and 35.
