@@ -58,8 +58,8 @@ class OpenSslPeer {
     static const TlsContext asking = identity.client_context();
     static Loops loops(1);
     const bool client = role == Role::client;
-    cairn = encrypt(std::make_unique<WireStream>(wire), *loops.next(), client ? asking : serving, role,
-                    identity);
+    cairn =
+        encrypt(std::make_unique<WireStream>(wire), *loops.next(), client ? asking : serving, role, identity);
     ssl.reset(SSL_new((client ? serving : asking).get()));
     SSL_set_bio(ssl.get(), BIO_new(BIO_s_mem()), BIO_new(BIO_s_mem()));
     client ? SSL_set_accept_state(ssl.get()) : SSL_set_connect_state(ssl.get());
