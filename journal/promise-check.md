@@ -126,6 +126,25 @@ Read at commit a8f44bf, and again at 56fa8cb, 6692568, d4c707e and 3e83edd. Rule
 - **Many ranks in one process under faults, and a quota on real processes.** The seventh check ran both, and the eighth the quota.
 - **Amazon's S3, NFS and Lustre,** and a disk that loses its own write cache.
 
+## The recorded check at 65a005d4
+
+A tester (a model) ran the independent checker on that commit's build, on one overloaded machine: six nodes, seed 31, 600 s of faults, long ones of 8 s.
+Each row ran once, side by side. Neither lost a version or gave a wrong byte.
+
+| Loads | Faults | Calls | Commits | Forks, restores, deletions checked | Violations |
+|---|---|---|---|---|---|
+| C++ | 73 | 40,890 | 707 | 86, 0, 0 | None |
+| Also Python and the command | 65 | 47,304 | 1,327 | 92, 205, 421 | **Persisted out of order:** three listings of one event |
+
+### A version that could be read was passed
+
+A node was killed, and no other was down. Version 429 of a run was persisted 1 s later, and 428 only 2 s after that. Both had the base 425, and the survey had found
+that 428 could spare another node. The promise lets a version pass only one that cannot be read, so the product is wrong, and the rule stays as it is.
+
+The cause is from reading. `DrainPlan::unreadable` counts a version if any node is down, and a share of its drain that began while a later version waited has failed as unavailable.
+The death of the node that ran the share may be enough for that. The function is the same at f79659a. One try to stage it, with a node down and an archive that failed
+only the earlier version's uploads, kept the order. It is among the known issues.
+
 ## The eighth check
 
 It ran at 3e83edd, after the fixes for the seventh's two findings. No run lost an acknowledged version or gave a wrong byte, also under real power cuts.
