@@ -143,7 +143,8 @@ that 428 could spare another node. The promise lets a version pass only one that
 
 The cause is from reading. `DrainPlan::unreadable` counts a version if any node is down, and a share of its drain that began while a later version waited has failed as unavailable.
 The death of the node that ran the share may be enough for that. The function is the same at f79659a. One try to stage it, with a node down and an archive that failed
-only the earlier version's uploads, kept the order. It is among the known issues.
+only the earlier version's uploads, kept the order. A unit test then did stage it. A version now gives way for such a failure only if two or more nodes are down, as it can be read without any one.
+With several down, the coordinator still cannot tell a failed read from a failed upload, and the promise now says so. To pass such a version is safe: the log keeps its place.
 
 ## The eighth check
 

@@ -258,7 +258,8 @@ bool DrainPlan::is_awaited(TxnId txn) const {
 
 std::set<TxnId> DrainPlan::unreadable() const {
   std::set<TxnId> txns;
-  const bool nodes_are_down = !failing_.empty() && !state_.roster.map().down_nodes().empty();
+  // Every committed version can be read without any one node.
+  const bool nodes_are_down = !failing_.empty() && state_.roster.map().down_nodes().size() > 1;
   for (const auto& [txn, spread] : draining_) {
     if (spread.has_failed_with(Errc::lost) ||
         (nodes_are_down && failing_.contains(txn) && spread.has_failed_with(Errc::unavailable)))

@@ -58,5 +58,40 @@ TEST_F(Overtaking, ALateVersionDoesNotVouchForAGap) {
   EXPECT_THROW(ArchivedCatalog(remains).answer(query::Newest{"r"}), Corrupt);
 }
 
+// Parity covers one node, so a drain that fails then has met something else, such as the archive.
+TEST(OvertakingAFailedDrain, TakesMoreThanOneDeadNode) {
+  Rig rig;
+  rig.log_answers = rig.packs_are_whole = true;
+  rig.fail_over();
+  rig.settle();
+  std::optional<TxnId> first;
+  rig.watch = [&](NodeId node, const Relay::Effects& effects) {
+    for (const auto& [id, task] : effects.started) {
+      const auto* drain = std::get_if<DrainTask>(&task);
+      if (drain == nullptr) continue;
+      const TxnId txn = drain->portion.root.segment.id.pack.txn;
+      if (!first) first = txn;
+      rig.relays[node].finished(id, {txn == first ? Status{Errc::unavailable, "no answer"} : Status{}});
+    }
+  };
+  for (const VersionId version : {1, 2}) {
+    rig.report(0, finished(writer_of(version, version)));
+    rig.settle();
+  }
+  const auto state_after_a_minute_with = [&](NodeId nodes) {
+    for (int step = 0; step < 600; ++step) {
+      rig.coordinator->pass(100ms);
+      for (NodeId node = 0; node < nodes; ++node) {
+        rig.relays[node].pass(100ms);
+        rig.upward(node);
+      }
+      rig.downward();
+    }
+    return rig.ask(query::Open{"run", 2}).records.front().state;
+  };
+  EXPECT_EQ(state_after_a_minute_with(3), State::committed);
+  EXPECT_EQ(state_after_a_minute_with(2), State::persisted);
+}
+
 }  // namespace
 }  // namespace cairn::commit
