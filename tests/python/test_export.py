@@ -58,8 +58,14 @@ def test_arrays_blocks_and_attributes_leave_whole(run: cairn.Run, tmp_path: Path
 def test_padded_records_leave_too(run: cairn.Run, tmp_path: Path, ending: str) -> None:
     inner = np.dtype("i1,f8", align=True)
     records = np.array([(1, [(2, 3.5), (4, 5.5)])], np.dtype([("a", "i2"), ("b", inner, 2)], align=True))
-    cairn.export(save(run, records=records), tmp_path / f"out.{ending}")
-    back = opened(tmp_path / f"out.{ending}")["blocks/records"][...]
+    version, out = save(run, records=records), tmp_path / f"out.{ending}"
+    if ending == "zarr" and not zarr.__version__.startswith("2."):
+        with pytest.raises(cairn.Invalid, match="export them as HDF5"):
+            cairn.export(version, out)
+        assert not out.exists()
+        return
+    cairn.export(version, out)
+    back = opened(out)["blocks/records"][...]
     assert back["a"].tolist() == [1] and back["b"].tolist() == [[(2, 3.5), (4, 5.5)]]
 
 

@@ -67,6 +67,8 @@ class _Zarr:
                **attributes: Any) -> Any:
         array = self._create(bounds.count, chunks=tile, dtype=_unpadded(dtype), fill_value=fill, path=name,
                              **self._options)
+        if array.dtype != _unpadded(dtype):  # Zarr 3 turns a field that is an array into bytes.
+            raise Invalid(f"this zarr cannot hold the records of {name!r}; export them as HDF5")
         array.attrs.update(attributes, _ARRAY_DIMENSIONS=self._axes.of(bounds))
         return array
 
