@@ -59,6 +59,17 @@ class Nemesis:
             self.cluster.wait_healthy()
             self.reject_uploads(self.rejecting)
 
+    def record_blank_folders(self) -> None:
+        """Until the archive has them, a node with an empty disk rightly waits for one that is down."""
+        def recorded() -> bool:
+            return not any((self.cluster.node_dir(node) / "unrecorded").exists()
+                           for node in self.cluster.members)
+
+        if not recorded():
+            self.cluster.set_archive("damage_upload=0")
+            wait_for("the archive to note the blank folders", recorded)
+            self.reject_uploads(self.rejecting)
+
     def strike(self) -> None:
         """The draws depend only on the seed; which node is the coordinator does not."""
         kind = self.random.choices(self.kinds, [WEIGHTS[kind] for kind in self.kinds])[0]
@@ -84,7 +95,8 @@ class Nemesis:
         elif kind in IN_RACKS:
             self.inflict_in_rack(kind, node, seconds)
         elif kind in OUTAGES:
-            OUTAGES[kind](Outage(self.cluster, self.recorder, self.random, self.snapshots), node)
+            OUTAGES[kind](Outage(self.cluster, self.recorder, self.random, self.snapshots,
+                                 self.record_blank_folders), node)
         elif kind == "purge-log":
             self.purge_log(seconds)
         elif kind == "kill-two":

@@ -5,7 +5,7 @@ import json
 import random
 import threading
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -27,11 +27,12 @@ class Outage:
     """`snapshots` must hold an earlier disk of the node that is to get a bad one."""
 
     def __init__(self, cluster: HostedCluster, recorder: Recorder, draw: random.Random,
-                 snapshots: dict[int, Path]):
+                 snapshots: dict[int, Path], record_blank_folders: Callable[[], None]):
         self.cluster = cluster
         self.recorder = recorder
         self.random = draw
         self.snapshots = snapshots
+        self.record_blank_folders = record_blank_folders
         self.dead: set[int] = set()
         self.held: dict[int, contextlib.ExitStack] = {}  # The paused and the cut off.
 
@@ -83,9 +84,12 @@ class Outage:
             self.dead.remove(node)
             self.cluster.start_node(node)
 
-    def spoil(self, node: int) -> None:
+    def draw_disk(self) -> str:
+        return self.random.choice(["old", "old", "empty", "damaged"])
+
+    def spoil(self, node: int, disk: str = "") -> None:
         """Of a dead node."""
-        disk = self.random.choice(["old", "old", "empty", "damaged"])
+        disk = disk or self.draw_disk()
         self.note(f"{disk} disk", node)
         if disk == "old":
             self.cluster.roll_back(node, self.snapshots.pop(node))
@@ -129,9 +133,11 @@ class Outage:
     def crash_all(self, bad: int) -> None:
         """All are killed, and another member stays dead until the rest have answered a client."""
         absent = self.other_members(bad)[0]
+        if (disk := self.draw_disk()) == "empty":
+            self.record_blank_folders()
         with self.watched():
             self.kill(*self.cluster.members)
-            self.spoil(bad)
+            self.spoil(bad, disk)
             for node in self.dead - {absent}:
                 self.mend(node)
             self.cluster.run("ls")
