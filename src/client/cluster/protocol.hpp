@@ -37,6 +37,8 @@ struct ReadShard {
   bool verify = false;
   bool may_redirect = false;
   bool with_checksum = false;  ///< The bytes are followed by their CRC32C, which shows damage on the way.
+  /// If not zero, the node declines while other bulk reads have waited there for longer than this.
+  Millis only_if_within{0};
 };
 
 /// Reads whole frames of an evicted segment through its owner node.

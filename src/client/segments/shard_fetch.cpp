@@ -11,8 +11,13 @@
 namespace cairn::client {
 namespace {
 
+// Late shards are rebuilt from nodes that have time after this, and from busy ones after the next two.
+// See journal/stragglers.md.
+constexpr Millis idle_grace = 200ms;
 constexpr Millis straggler_grace = 1s;
 constexpr Millis lone_bulk_grace = 10s;
+// A node has time if its reads wait this many times less than the late shard has.
+constexpr int idle_factor = 8;
 
 Result<Buffer> strip_checksum(const Buffer& reply, NodeId node) {
   if (reply.size() > sizeof(std::uint32_t)) {
@@ -91,13 +96,12 @@ bool ShardFetch::stop_avoiding() {
 bool ShardFetch::leave_proxy() {
   if (!options_.proxy || options_.proxy->usable()) return false;
   options_.proxy.reset();
-  straggler_.reset();
-  hedged_ = false;
+  gave_up_ = false;
+  began_ = Clock::now();
   for (Shard& shard : shards_) {
-    shard.before_race.reset();
+    shard.stand_in = {};
     if (!shard.ever_asked || shard.take_bytes()) continue;
     static_cast<Request&>(shard) = {};
-    shard.failure = {};
   }
   return true;
 }
@@ -127,22 +131,33 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
   const bool placed = !options_.verify && !whole_.empty() && !shard.ever_asked && shard.wanted.covers(span) &&
                       !shard.wanted.empty();
   const std::uint32_t start = index * range_.segment.shard_bytes() + span.begin - range_.offset;
-  Request earlier = std::exchange<Request>(shard, {span, shard.holder});
-  if (straggler_ && !shard.before_race && !earlier.asked.covers(span)) shard.before_race = std::move(earlier);
-  shard.call.reset(new std::stop_source);
   shard.ever_asked = true;
-  const protocol::ReadShard request{
-      range_.segment.shard(index), span.begin,     span.end - span.begin, options_.priority, options_.verify,
-      options_.may_redirect,       options_.verify};
-  const NodeId node = map_->holders(range_.segment, index)[shard.holder];
+  static_cast<Request&>(shard) =
+      send(index, span, shard.holder, placed ? whole_.slice(start, span.end - span.begin) : Buffer());
+}
+
+ShardFetch::Request ShardFetch::send(std::uint32_t index, Span span, std::size_t holder, const Buffer& place,
+                                     Millis only_if_within) {
+  Request sent{span, holder};
+  if (only_if_within > 0ms) sent.offered = Clock::now();
+  sent.call.reset(new std::stop_source);
+  const protocol::ReadShard request{range_.segment.shard(index),
+                                    span.begin,
+                                    span.end - span.begin,
+                                    options_.priority,
+                                    options_.verify,
+                                    options_.may_redirect && !sent.offered,
+                                    options_.verify,
+                                    only_if_within};
+  const NodeId node = map_->holders(range_.segment, index)[holder];
   const Wait wait{.silence = options_.silence};
-  const std::stop_token stop = shard.call->get_token();
-  const Buffer place = placed ? whole_.slice(start, request.length) : Buffer();
-  shard.reply = options_.proxy && options_.proxy->usable()
-                    ? options_.proxy->start(node, request, wait, place, stop)
-                : options_.priority == Priority::background
-                    ? links_.pull(node, request, request.length, wait, place, stop)
-                    : links_.start(node, lane_for(options_.priority), request, wait, {}, place, stop);
+  const std::stop_token stop = sent.call->get_token();
+  sent.reply = options_.proxy && options_.proxy->usable()
+                   ? options_.proxy->start(node, request, wait, place, stop)
+               : options_.priority == Priority::background
+                   ? links_.pull(node, request, request.length, wait, place, stop)
+                   : links_.start(node, lane_for(options_.priority), request, wait, {}, place, stop);
+  return sent;
 }
 
 NodeId ShardFetch::holder_of(const Shard& shard) const {
@@ -168,80 +183,159 @@ void ShardFetch::steer() {
   if (avoid_slow() || left) plan();
 }
 
-// A node that lives but whose disk hangs or crawls gives signs of life, so silence does not find it.
-bool ShardFetch::avoid_straggler() {
-  const Instant began = Clock::now();
-  for (Instant given_up = Instant::max(); !straggler_wins() && !avoid_slow();) {
-    const auto awaited = std::ranges::count_if(shards_, &Shard::awaited);
-    const auto first = std::ranges::find_if(shards_, &Shard::awaited);
-    if (first == shards_.end()) return false;
-    const auto waited = std::chrono::ceil<Millis>(Clock::now() - began);
-    if (waited > urgent_inquiry)
-      links_.inquire_about(holder_of(*first), awaited > limits::parity_shards
-                                                  ? idle_inquiry
-                                                  : std::clamp(waited / 4, urgent_inquiry, idle_inquiry));
-    if (awaited == 1 && !hedged_ && given_up == Instant::max()) {
-      // With no other shard to compare it with, a bulk read may simply be waiting for its turn.
-      const bool alone =
-          std::ranges::count_if(shards_, [](const Shard& shard) { return shard.reply.valid(); }) == 1;
-      const Millis grace =
-          alone && options_.priority != Priority::small_read ? lone_bulk_grace : straggler_grace;
-      // Reading around it would take a reply's usual time at least, and on a full link far more.
-      const Millis usual = options_.priority == Priority::small_read ? 0ms : links_.bulk_replies().usual();
-      given_up = after(grace + 3 * usual + waited);
+void ShardFetch::take_reply(std::uint32_t index, Request& request) {
+  if (!request.reply.valid() || request.under_way()) return;
+  const auto holders = map_->holders(range_.segment, index);
+  Result<Buffer> reply = request.reply.get();
+  if (reply.ok() && options_.verify) reply = strip_checksum(reply.value(), holders[request.holder]);
+  if (reply.ok() && reply.value().size() == request.asked.end - request.asked.begin) {
+    request.bytes = std::move(reply.value());
+  } else if (reply.ok()) {
+    redirected_ = true;
+  } else {
+    const Status why =
+        request.doubt.ok() || surely_gone(request.doubt.code) ? reply.failure() : request.doubt;
+    const bool last = request.holder + 1 == holders.size();
+    if (!last) request = send(index, request.asked, request.holder + 1);
+    (last ? request.failure : request.doubt) = why;
+  }
+}
+
+bool ShardFetch::take_replies() {
+  bool all_came = true;
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    if (shards_[index].out()) continue;
+    take_reply(index, shards_[index]);
+    all_came &= shards_[index].failure.ok();
+  }
+  return all_came;
+}
+
+ShardFetch::Span ShardFetch::lacking() const {
+  Span span = missing();
+  for (const Shard& shard : shards_) {
+    if (shard.late()) span = span.with(shard.asked);
+  }
+  return span;
+}
+
+bool ShardFetch::ask_stand_ins(Millis only_if_within) {
+  const bool optional = only_if_within > 0ms;
+  const Span span = lacking();
+  std::ptrdiff_t needed = range_.segment.placement.data_shards();
+  std::vector<Shard*> spare;
+  for (Shard& shard : shards_) {
+    if (shard.out() || shard.late() || !shard.stand_in.failure.ok()) continue;
+    if (shard.asked.covers(span) || shard.stand_in.asked.covers(span)) {
+      --needed;
+    } else if (!optional || links_.prompt(holder_of(shard))) {
+      spare.push_back(&shard);
     }
-    if (!ready_within(first->reply, std::clamp(waited / 4, 20ms, 100ms)) && Clock::now() >= given_up) {
-      hedged_ = first->avoided = true;
-      if (!options_.verify) straggler_ = first - shards_.begin();
-      break;
+  }
+  if (needed > std::ssize(spare)) return false;
+  if (needed <= 0) return true;
+  if (optional) {
+    std::ranges::sort(spare, {}, [](const Shard* shard) { return std::pair(shard->declined, shard); });
+    // One goes ahead, and shows what the rest would cost a slow link.
+    const Instant now = Clock::now();
+    const auto ahead = [](const Shard& shard) { return shard.stand_in.reply.valid(); };
+    if (scout_took_ ? needed * *scout_took_ > now - began_ : std::ranges::any_of(shards_, ahead)) return true;
+    if (now < spare.back()->declined + only_if_within) return true;
+    if (!scout_took_ && !way_is_free(*spare.front(), only_if_within)) {
+      spare.front()->declined = now;
+      return true;
     }
+    if (!scout_took_) needed = 1;
+  }
+  for (Shard* shard : std::span(spare).first(needed)) {
+    shard->stand_in =
+        send(shard - shards_.data(), shard->wanted.with(span), shard->holder, {}, only_if_within);
   }
   return true;
 }
 
-// A node that is only busy may still be the quicker way: a stand-in joins the end of its own node's line.
-bool ShardFetch::straggler_wins() {
-  if (!straggler_) return false;
-  Shard& late = shards_[*straggler_];
-  if (!late.avoided || !late.reply.valid() || !ready_within(late.reply, 0ms)) return false;
-  straggler_.reset();
-  if (!late.take_bytes()) {
-    late.asked = {};
-    return false;
+bool ShardFetch::way_is_free(const Shard& shard, Millis only_if_within) {
+  Request probe = send(&shard - shards_.data(), {0, 1}, shard.holder, {}, only_if_within);
+  return ready_within(probe.reply, options_.idle_trip) && probe.take_bytes();
+}
+
+bool ShardFetch::stand_ins_win() {
+  const Span span = lacking();
+  const auto helps = [&](const Request& request) {
+    return !request.bytes.empty() && request.asked.covers(span);
+  };
+  std::uint32_t helpers = 0;
+  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
+    Shard& shard = shards_[index];
+    Request& stand_in = shard.stand_in;
+    if (!stand_in.offered) {
+      take_reply(index, stand_in);
+    } else if (!stand_in.under_way() && !stand_in.take_bytes()) {
+      stand_in = {};
+      shard.declined = Clock::now();
+    } else if (!stand_in.bytes.empty() && !scout_took_) {
+      scout_took_ = Clock::now() - *stand_in.offered;
+    }
+    helpers += !shard.out() && (helps(shard) || helps(stand_in)) ? 1 : 0;
   }
-  late.avoided = false;
+  if (helpers < range_.segment.placement.data_shards()) return false;
   for (Shard& shard : shards_) {
-    if (shard.before_race && shard.awaited()) static_cast<Request&>(shard) = std::move(*shard.before_race);
+    if (!shard.out() && helps(shard.stand_in))
+      static_cast<Request&>(shard) = std::exchange(shard.stand_in, {});
+    shard.avoided |= shard.late();
   }
   return true;
+}
+
+// A node that lives but whose disk hangs or crawls gives signs of life, so silence does not find it.
+Millis ShardFetch::patience() const {
+  // With no other shard to compare it with, a bulk read may simply be waiting for its turn.
+  const bool alone = std::ranges::count_if(shards_, &Shard::ever_asked) == 1;
+  if (options_.priority == Priority::small_read) return straggler_grace;
+  // Reading around it would take a reply's usual time at least, and on a full link far more.
+  return (alone ? lone_bulk_grace : straggler_grace) + 3 * links_.bulk_replies().usual();
 }
 
 bool ShardFetch::collect() {
-  if (avoid_straggler()) return false;
-  bool all_came = true;
-  for (std::uint32_t index = 0; index < shards_.size(); ++index) {
-    Shard& shard = shards_[index];
-    Status failure;
-    while (!shard.avoided && shard.reply.valid()) {
-      Result<Buffer> reply = await(shard.reply);
-      if (reply.ok() && options_.verify)
-        reply = strip_checksum(reply.value(), map_->holders(range_.segment, index)[shard.holder]);
-      if (reply.ok() && reply.value().size() == shard.asked.end - shard.asked.begin) {
-        shard.bytes = std::move(reply.value());
-      } else if (reply.ok()) {
-        redirected_ = true;
-      } else {
-        if (failure.ok() || surely_gone(failure.code)) failure = reply.failure();
-        if (++shard.holder < map_->holders(range_.segment, index).size()) {
-          ask(index, shard.asked);
-        } else {
-          shard.failure = failure;
-          all_came = false;
-        }
+  const Instant began = Clock::now();
+  const ReplyTimes& replies = links_.bulk_replies();
+  bool racing = false;
+  for (Instant insists = Instant::max(); !avoid_slow();) {
+    const auto awaited = std::ranges::count_if(shards_, &Shard::awaited);
+    const auto first = std::ranges::find_if(shards_, &Shard::awaited);
+    const Instant now = Clock::now();
+    const auto waited = std::chrono::ceil<Millis>(now - began);
+    const auto age = std::chrono::ceil<Millis>(now - began_);
+    const bool few = awaited <= limits::parity_shards;
+    if (first != shards_.end() && waited > urgent_inquiry)
+      links_.inquire_about(holder_of(*first),
+                           few ? std::clamp(waited / 4, urgent_inquiry, idle_inquiry) : idle_inquiry);
+    if (awaited == 1 && !gave_up_ && insists == Instant::max()) insists = now + patience() + waited;
+    // Where many replies are as late, it is the reader's own link that is full.
+    const bool stands_out = few && options_.priority == Priority::checkpoint && !options_.verify &&
+                            age > idle_grace && age > idle_grace + replies.usual() * 5 / 4 &&
+                            !replies.many_late(age / 2);
+    racing |= stands_out || now >= insists;
+    if (racing || first == shards_.end()) {
+      if (!take_replies() || redirected_) return false;
+      if (std::ranges::none_of(shards_, &Shard::late) || (!options_.verify && stand_ins_win())) return true;
+      if (redirected_) return false;
+      if (now < insists) {
+        if (stands_out) ask_stand_ins(age / idle_factor);
+      } else if (options_.verify || !ask_stand_ins(0ms)) {
+        gave_up_ = std::ranges::find_if(shards_, &Shard::late)->avoided = true;
+        return false;
       }
     }
+    const auto racer =
+        std::ranges::find_if(shards_, [](const Shard& shard) { return shard.stand_in.under_way(); });
+    if (racer != shards_.end()) {
+      ready_within(racer->stand_in.reply, 20ms);
+    } else if (first != shards_.end() && first->reply.valid()) {
+      ready_within(first->reply, std::clamp(waited / 4, 20ms, 100ms));
+    }
   }
-  return all_came;
+  return false;
 }
 
 Result<Buffer> ShardFetch::finish() {
@@ -251,7 +345,10 @@ Result<Buffer> ShardFetch::finish() {
     if (!all_came) continue;
     const Buffer bytes = options_.verify ? search() : assemble();
     if (!bytes.empty()) {
-      for (Shard& shard : shards_) shard.call.reset();
+      for (Shard& shard : shards_) {
+        shard.call.reset();
+        shard.stand_in = {};
+      }
       return bytes;
     }
     if (!stop_avoiding()) break;

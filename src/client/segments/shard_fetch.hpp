@@ -13,6 +13,7 @@ struct FetchOptions {
   bool may_redirect = false;
   Millis silence = silence_grace;
   std::shared_ptr<HostProxy> proxy;  ///< If set, the requests go through it while it works.
+  Millis idle_trip = 20ms;           ///< A longer round trip shows a full link, or a busy host.
 };
 
 constexpr Lane lane_for(Priority priority) {
@@ -56,11 +57,15 @@ class ShardFetch {
   /// To drop one spares its node the reply.
   struct Request {
     Span asked;
-    std::size_t holder = 0;  ///< Which of the slot's nodes is being tried.
+    std::size_t holder = 0;          ///< Which of the slot's nodes is being tried.
+    std::optional<Instant> offered;  ///< When it was sent, if its node may decline it.
     std::future<Result<Buffer>> reply;
     std::unique_ptr<std::stop_source, Withdraw> call;
     Buffer bytes;
+    Status doubt;    ///< From the holders so far.
+    Status failure;  ///< Once all have failed.
 
+    bool under_way() const { return reply.valid() && reply.wait_for(0ms) != std::future_status::ready; }
     /// Whether they have come. Any other reply that has come is lost.
     bool take_bytes();
   };
@@ -68,14 +73,14 @@ class ShardFetch {
     Span wanted;
     bool avoided = false;  ///< Its node is thought to be down or slow, so it is a last resort.
     bool ever_asked = false;
-    std::optional<Request> before_race;  ///< What will do if the straggler wins.
-    Status failure;
+    Request stand_in;       ///< For the span that rebuilds late shards, which it races.
+    Instant declined;       ///< When its node last had no time for that.
     bool left_out = false;  ///< Of the set that is being tried.
 
     bool out() const { return avoided || left_out || !failure.ok(); }
-    bool awaited() const {
-      return !out() && reply.valid() && reply.wait_for(0ms) != std::future_status::ready;
-    }
+    /// Its reply has not been taken.
+    bool late() const { return !out() && reply.valid(); }
+    bool awaited() const { return !out() && under_way(); }
   };
 
   /// The span that must be rebuilt from other shards.
@@ -85,14 +90,26 @@ class ShardFetch {
   /// Asks for whatever is still needed. False if that cannot be enough.
   bool plan();
   void ask(std::uint32_t index, Span span);
+  Request send(std::uint32_t index, Span span, std::size_t holder, const Buffer& place = {},
+               Millis only_if_within = 0ms);
   NodeId holder_of(const Shard& shard) const;
   /// Gives up the wanted or awaited shards of such nodes, as far as parity allows. Returns whether it did.
   bool avoid_slow();
-  /// Waits for the replies, unless one is far later than the rest. Returns whether to plan anew.
-  bool avoid_straggler();
-  /// If the straggler has come before those that would stand in for it, drops them and returns true.
-  bool straggler_wins();
-  /// Waits for all replies. Returns whether none was a failure.
+  /// Takes the reply if it has come. After a failure, it asks the slot's next node.
+  void take_reply(std::uint32_t index, Request& request);
+  /// Returns whether none was a failure.
+  bool take_replies();
+  /// What is missing or late.
+  Span lacking() const;
+  /// Asks for what would rebuild that, if there are enough shards. See ReadShard for `only_if_within`.
+  bool ask_stand_ins(Millis only_if_within);
+  /// Whether its node has time, and one byte comes from there at once. It waits for that.
+  bool way_is_free(const Shard& shard, Millis only_if_within);
+  /// Gives up the late shards if what has come can rebuild them. Returns whether it did.
+  bool stand_ins_win();
+  /// How long the last shard may take before even busy nodes must stand in for it.
+  Millis patience() const;
+  /// Waits until enough replies have come. False if it must plan anew first.
   bool collect();
   Buffer assemble() const;
   /// The bytes from some set of shards whose frames pass, or none.
@@ -108,11 +125,12 @@ class ShardFetch {
   const std::shared_ptr<const commit::ClusterMap> map_;
   std::vector<Shard> shards_;
   Buffer whole_;  ///< If the range lies in several shards, their replies arrive here, side by side.
+  Instant began_ = Clock::now();
+  std::optional<Clock::duration> scout_took_;  ///< The first stand-in that a node had time for.
   commit::MapStamp steered_by_;
   bool redirected_ = false;
-  bool last_resort_ = false;              ///< It needs the slow nodes too.
-  std::optional<std::size_t> straggler_;  ///< The shard that races those that would stand in for it.
-  bool hedged_ = false;  ///< Only one straggler is read around, so a busy cluster is not read twice.
+  bool last_resort_ = false;  ///< It needs the slow nodes too.
+  bool gave_up_ = false;      ///< A straggler that nothing could race. That is done only once.
 };
 
 }  // namespace cairn::client

@@ -57,6 +57,9 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
   });
 
   router.on_call<ReadShard>([this](const ReadShard& request, net::Call<ReadShard> call) {
+    const bool optional = request.only_if_within > 0ms;
+    if (optional && line_->behind(call.client, request.only_if_within, Clock::now()))
+      return call.reply(failure(Errc::unavailable, "node {} has other reads to serve", node_.self));
     const std::uint64_t place =
         format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) + request.id.index;
     if (request.may_redirect && hot_.note(place)) return call.reply(Buffer());
@@ -66,6 +69,11 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
     if (request.with_checksum) {
       done = [reply = std::move(done)](Result<Buffer> bytes) {
         bytes.ok() ? reply(client::append_checksum(bytes.value())) : reply(bytes.failure());
+      };
+    }
+    if (request.priority == Priority::checkpoint && !optional) {
+      done = [reply = std::move(done), turn = line_->join(call.client, Clock::now())](Result<Buffer> bytes) {
+        bytes.ok() ? reply(bytes.value().holding(turn)) : reply(bytes.failure());
       };
     }
     read(request.id, request.offset, request.length, request.verify, request.priority, std::move(done),

@@ -50,6 +50,10 @@ class Fetch : public testing::Test {
 
   void serve(NodeId node, const protocol::ReadShard& request, const net::Call<protocol::ReadShard>& call) {
     const Callback<Buffer>& reply = call.reply;
+    if (request.only_if_within > 0ms) {
+      ++offers[node];
+      if (!idle[node]) return reply(Status{Errc::unavailable, "declined"});
+    }
     asked_bytes[node] += request.length;
     const Reply kind = replies[node];
     switch (kind) {
@@ -84,7 +88,7 @@ class Fetch : public testing::Test {
   ShardFetch start(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
     return {links,
             {segment, offset, size},
-            {.priority = priority, .silence = net::test::long_wait, .proxy = proxy}};
+            {.priority = priority, .silence = net::test::long_wait, .proxy = proxy, .idle_trip = idle_trip}};
   }
   bool reads(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
     return text_of(start(offset, size, priority).finish().value()) == text_of(whole.slice(offset, size));
@@ -109,6 +113,8 @@ class Fetch : public testing::Test {
   std::array<std::atomic<Reply>, spare + 1> replies{};
   std::array<std::atomic<std::uint32_t>, spare + 1> asked_bytes{};
   std::array<std::atomic<int>, spare + 1> connections{};
+  std::array<std::atomic<bool>, spare + 1> idle{};
+  std::array<std::atomic<int>, spare + 1> offers{};  ///< Requests that it may decline.
   std::array<std::atomic<std::uint64_t>, spare + 1> readers{};
   std::atomic<bool> second_reader = false;  ///< A node has been asked for shards on two connections.
   std::array<net::test::Mailbox<net::Call<protocol::ReadShard>>, spare + 1> held;
@@ -117,6 +123,7 @@ class Fetch : public testing::Test {
   const std::vector<Address> addresses = listen();
   Links links{network, addresses};
   std::shared_ptr<HostProxy> proxy;
+  Millis idle_trip = net::test::long_wait;
 };
 
 TEST_F(Fetch, OnlyTheWantedBytesAreAskedFor) {
@@ -224,6 +231,51 @@ TEST_F(Fetch, AStragglerThatLosesIsWithdrawn) {
   const auto call = held[1].take();
   EXPECT_TRUE(text_of(fetch.finish().value()) == text_of(whole));
   EXPECT_TRUE(net::test::eventually([&] { return call.withdrawn.stop_requested(); }));
+}
+
+// Nothing but an idle node is asked to stand in for two.
+TEST_F(Fetch, IdleNodesStandInForAnyTwoLateOnes) {
+  for (auto& node : idle) node = true;
+  for (const auto& [first, second] : {std::pair(0, 1), {1, 2}, {0, 2}}) {
+    replies[first] = replies[second] = Reply::none;
+    EXPECT_TRUE(reads(shard_bytes - 10, shard_bytes + 30)) << first << second;
+    replies[first] = replies[second] = Reply::bytes;
+  }
+}
+
+TEST_F(Fetch, BusyNodesAreAskedAgainUntilTheyHaveTime) {
+  replies[0] = replies[1] = Reply::none;
+  auto read = std::async(std::launch::async, [&] { return reads(0, 2 * shard_bytes); });
+  EXPECT_TRUE(net::test::eventually([&] { return offers[2] > 1; }));
+  for (NodeId node = 2; node < width; ++node) EXPECT_EQ(asked_bytes[node], 0U);
+  for (auto& node : idle) node = true;
+  EXPECT_TRUE(read.get());
+}
+
+TEST_F(Fetch, NothingIsAddedToALinkOnWhichAByteIsLate) {
+  idle_trip = 100ms;
+  for (auto& node : idle) node = true;
+  for (auto& reply : replies) reply = Reply::none;
+  auto read = std::async(std::launch::async, [&] { return reads(0, 2 * shard_bytes); });
+  EXPECT_TRUE(net::test::eventually([&] { return offers[2] > 1; }));
+  for (NodeId node = 2; node < width; ++node) EXPECT_LT(asked_bytes[node], shard_bytes);
+  for (NodeId node = 0; node < 2; ++node) held[node].take().reply(Buffer::copy_of(shards[node]));
+  EXPECT_TRUE(read.get());
+}
+
+TEST_F(Fetch, AStandInThatFailsIsReplaced) {
+  replies[1] = Reply::none;
+  replies[4] = Reply::missing;
+  EXPECT_TRUE(reads(0, length));
+}
+
+TEST_F(Fetch, AStragglerThatNothingCanReplaceIsAwaited) {
+  replies[1] = Reply::none;
+  replies[4] = replies[5] = Reply::missing;
+  auto read = std::async(std::launch::async, [&] { return reads(0, length); });
+  EXPECT_TRUE(net::test::eventually([&] { return asked_bytes[5] > shard_bytes; }));
+  held[1].take().reply(Buffer::copy_of(shards[1]));
+  EXPECT_TRUE(read.get());
 }
 
 /// Another rank has come first, and is the host's proxy.
