@@ -10,7 +10,8 @@ SegmentWriter::SegmentWriter(Links& links, MemoryPool& memory, Setup setup)
       placer_(links, setup_.spread, setup_.ranks),
       sender_(std::make_shared<ShardSender>(
           links,
-          ShardSender::Limits{setup_.patience.timeout, setup_.room_wait, setup_.rank != format::index_rank},
+          ShardSender::Limits{setup_.patience.timeout, setup_.room_wait, setup_.rank != format::index_rank,
+                              setup_.hurried},
           setup_.gauge, setup_.failed)),
       cutter_{setup_.ranks, links.size()},
       id_{{setup_.txn, setup_.rank, setup_.nonce, format::pack_number(setup_.rank, 0)}} {

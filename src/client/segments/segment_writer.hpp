@@ -25,6 +25,7 @@ class SegmentWriter {
     /// Picks the first placement group. Keeping it from version to version keeps the connections too.
     std::uint64_t spread = random_u64() >> 1;
     std::uint32_t ranks = 1;
+    bool hurried = false;  ///< See ShardSender.
   };
 
   SegmentWriter(Links& links, MemoryPool& memory, Setup setup);

@@ -10,6 +10,7 @@ constexpr Millis tick_period = 50ms;
 // A full node is probably about to learn that it may evict.
 constexpr Millis full_grace = 1s;
 constexpr Millis slow_grace = 1s;
+constexpr Millis hurried_grace = 400ms;
 constexpr Millis slow_penalty = 5s;
 // For nodes that fail this writer but not the coordinator. On a crowded host, connecting takes seconds.
 constexpr Millis unreachable_grace = 3s;
@@ -44,7 +45,8 @@ void ShardSender::send(const format::SegmentRef& segment, std::vector<format::Sh
 
 std::vector<commit::Holding> ShardSender::finish(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  settled_.wait(lock, stop, [this] { return flights_.empty() || !failure_.ok(); });
+  finishing_ = true;
+  settled_.wait(lock, stop, [this] { return all_settled() || !failure_.ok(); });
   if (!failure_.ok()) raise(failure_);
   check_stop(stop);
   return holdings_.joined();
@@ -52,7 +54,8 @@ std::vector<commit::Holding> ShardSender::finish(const std::stop_token& stop) {
 
 bool ShardSender::settles_within(Millis time) {
   std::unique_lock lock(mutex_);
-  const auto over = [this] { return flights_.empty() || !failure_.ok(); };
+  finishing_ = true;
+  const auto over = [this] { return all_settled() || !failure_.ok(); };
   return time > 0ms ? settled_.wait_for(lock, time, over) : over();
 }
 
@@ -113,6 +116,10 @@ void ShardSender::answered(const FlightPtr& flight, std::uint32_t index, Result<
   if (flight->over) return;
   Shard& shard = flight->shards[index];
   shard.channel.reset();
+  if (flight->settled) {
+    if (result.code() != Errc::unavailable || ++shard.failures >= most_failures) end(flight);
+    return;
+  }
   shard.awaits_drain = result.ok() && result.value().boot == 0;
   if (shard.awaits_drain) {
     shard.failure = {Errc::buffer_full, "it is full of data that is not yet persisted"};
@@ -155,9 +162,9 @@ bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
     return true;
   }
   // The way from this writer alone may be slow.
-  if (Clock::now() - std::max(flight.last_synced, shard.last_evicting) <
-      slow_grace + (flight.last_synced - flight.began))
-    return false;
+  const auto late = Clock::now() - std::max(flight.last_synced, shard.last_evicting);
+  if (late < slow_grace + (flight.last_synced - flight.began))
+    return limits_.hurried && finishing_ && late >= hurried_grace;
   links_.suspect(shard.node, slow_penalty);
   return true;
 }
@@ -176,7 +183,23 @@ void ShardSender::settle_if_ready(const FlightPtr& flight) {
   }
   holdings_.add(holding);
   last_settled_ = Clock::now();
-  end(flight);
+  flight->settled = true;
+  settled_.notify_all();
+  if (!worth_sending_on(*flight)) end(flight);
+}
+
+// Before the end, the next segment needs the memory.
+bool ShardSender::worth_sending_on(const Flight& flight) const {
+  const auto late = std::ranges::find_if(flight.shards, [](const Shard& shard) { return !shard.synced_by; });
+  if (!finishing_ || late == flight.shards.end()) return false;
+  const auto map = links_.map();
+  return map->up(late->node) && !map->slow(late->node) && !map->avoided(late->node) &&
+         (late->failure.ok() || late->failure.code == Errc::unavailable) &&
+         std::chrono::floor<Millis>(Clock::now() - flight.last_synced) < limits_.unavailable;
+}
+
+bool ShardSender::all_settled() const {
+  return std::ranges::all_of(flights_, [](const FlightPtr& flight) { return flight->settled; });
 }
 
 void ShardSender::end(const FlightPtr& flight) {
@@ -284,11 +307,14 @@ void ShardSender::tick() {
       if (!shard.silent()) shard.last_heard = now;
       if (map->evicting(shard.node)) shard.last_evicting = now;
     }
-    settle_if_ready(flight);
-    if (!flight->over) move_if_failed(flight);
+    if (!flight->settled) settle_if_ready(flight);
+    if (!flight->settled) move_if_failed(flight);
+    if (flight->settled && !worth_sending_on(*flight)) end(flight);
     if (flight->over) continue;
-    held |= held_up(*flight);
-    queued |= Clock::now() - flight->last_synced > 2 * tick_period;
+    if (!flight->settled) {
+      held |= held_up(*flight);
+      queued |= Clock::now() - flight->last_synced > 2 * tick_period;
+    }
     for (std::uint32_t index = 0; index < flight->shards.size(); ++index) {
       const Shard& shard = flight->shards[index];
       if (!shard.synced_by && !shard.channel) put(flight, index);

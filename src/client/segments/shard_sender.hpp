@@ -1,6 +1,6 @@
 // Sends segments' shards to their nodes. It tries for all k+2, and settles for k+1 when the last node is
-// dead, silent or far slower than the rest. If two fail, it places the segment anew. See
-// journal/placing-anew.md.
+// dead, silent or far slower than the rest. At the end, such a shard is still sent until it is closed. If two
+// fail, it places the segment anew. See journal/placing-anew.md.
 #pragma once
 
 #include <list>
@@ -24,6 +24,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
     Millis full{0};         ///< And for nodes that are full.
     bool may_move = false;  ///< Nothing names a segment's placement before `finish`. Otherwise one that
                             ///< should move fails.
+    bool hurried = false;   ///< Many ranks wait for the last.
   };
   /// The segments that were placed anew, and what that adds to the totals of their first placements.
   struct Moves {
@@ -37,7 +38,8 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   /// `memory` is kept until the segment is settled.
   void send(const format::SegmentRef& segment, std::vector<format::ShardRecord> records,
             MemoryPool::Piece memory);
-  /// Waits until every segment is settled, and says who holds those that it has not yet told of.
+  /// No more will be sent. Waits until every segment is settled, and says who holds those that it has not yet
+  /// told of.
   std::vector<commit::Holding> finish(const std::stop_token& stop);
   /// Whether `finish` would no longer wait after that time.
   bool settles_within(Millis time);
@@ -74,6 +76,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
     Instant last_synced;
     std::optional<Instant> dropped;  ///< When a node first said that the version is aborted.
     std::set<NodeId> shunned;        ///< Its earlier placements failed at these.
+    bool settled = false;
     bool over = false;
   };
   using FlightPtr = std::shared_ptr<Flight>;
@@ -83,6 +86,9 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   void answered(const FlightPtr& flight, std::uint32_t index, Result<protocol::Stored> result);
   bool may_leave_out(const Flight& flight, const Shard& shard);
   void settle_if_ready(const FlightPtr& flight);
+  /// Whether the shard that a settled segment lacks may yet spare it a repair.
+  bool worth_sending_on(const Flight& flight) const;
+  bool all_settled() const;
   void end(const FlightPtr& flight);
   /// The nodes to shun, if two or more keep the segment from being settled and other nodes would not.
   std::optional<std::set<NodeId>> failed_nodes(const Flight& flight) const;
@@ -104,6 +110,7 @@ class ShardSender : public std::enable_shared_from_this<ShardSender> {
   Instant::duration room_wait_{0};
   Instant waited_until_;
   Instant last_settled_;
+  bool finishing_ = false;
   bool ticking_ = false;
 };
 

@@ -9,6 +9,7 @@
 #include "client/context/at_exit.hpp"
 #include "client/segments/open_index.hpp"
 #include "client/write/tree_changes.hpp"
+#include "commit/protocol/timing.hpp"
 #include "commit/protocol/validate.hpp"
 #include "format/array/box_key.hpp"
 
@@ -416,7 +417,8 @@ void Writer::run() {
                             gauge_,
                             [stop = stop_] { stop.request_stop(); },
                             (std::hash<std::string>()(me_.job) >> 1) + me_.rank,
-                            me_.ranks});
+                            me_.ranks,
+                            me_.ranks >= commit::timing::hurried_ranks});
     try {
       write(segments, reading);
     } catch (...) {

@@ -206,6 +206,7 @@ struct BuildTask {
   /// Of the receipts that travel whole. Their writers are in no source.
   std::vector<std::string> keys;
   std::vector<Holding> holdings;
+  bool hurried = false;  ///< See timing::hurried_ranks.
 };
 
 /// One task's share of a version's packs, or for a repair, of its segments. A small table is read whole and

@@ -11,7 +11,9 @@ namespace cairn::commit {
 namespace {
 
 BuildTask plan_build(const Ledger& ledger, const OpenVersion& version) {
-  BuildTask task{.txn = version.record.txn, .nonces = version.build_nonces};
+  BuildTask task{.txn = version.record.txn,
+                 .nonces = version.build_nonces,
+                 .hurried = version.record.ranks >= timing::hurried_ranks};
   if (version.record.inherits()) {
     const Record& base = ledger.at(version.record.base->txn);
     task.base = base.root;

@@ -94,7 +94,9 @@ std::optional<TxnId> RepairPlan::first_due() const {
 }
 
 void RepairPlan::add(TxnId txn) {
-  due_[txn] = {.spare = true};
+  const bool still_coming =
+      state_.ledger.at(txn).ranks >= timing::hurried_ranks && state_.roster.map().down_nodes().empty();
+  due_[txn] = {.at = state_.now + (still_coming ? timing::late_shards : 0ms), .spare = true};
   line_up(txn);
   tell_nodes(txn);
 }

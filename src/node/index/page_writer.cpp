@@ -22,13 +22,14 @@ void connect_for_index(Resources& node) {
 
 // A node's pages always start in the same group, whose connections it has.
 PageWriter::PageWriter(Resources& node, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce,
-                       const std::stop_token& stop)
+                       bool hurried, const std::stop_token& stop)
     : segments_(node.links(), memory,
                 {.txn = txn,
                  .rank = format::index_rank,
                  .nonce = nonce,
                  .patience = {page_patience, stop},
-                 .spread = node.self}) {}
+                 .spread = node.self,
+                 .hurried = hurried}) {}
 
 format::PageSink PageWriter::sink() {
   return [this](ByteView page) { return store({std::string(text_of(page))}).front(); };

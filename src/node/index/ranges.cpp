@@ -99,7 +99,8 @@ std::vector<BuildRange> plan_ranges(Resources& node, const commit::BuildTask& ta
                                          MergeKeys{source.writers, stride, source.revised, wanted,
                                                    page_bytes_for(node, task.sources.size())}));
   }
-  BuildRange whole{.txn = task.txn, .map = node.links().map()->stamp, .leader = node.self};
+  BuildRange whole{
+      .txn = task.txn, .map = node.links().map()->stamp, .leader = node.self, .hurried = task.hurried};
   std::vector<std::string> samples;
   commit::check_holdings(task.holdings);
   holdings.add(task.holdings);
