@@ -3,18 +3,14 @@
 
 Each buffer node runs a router on its loopback. An object lies on the service that its name picks. Listings
 and batches of deletions go to all. Requests pass unchanged, so the services check their signatures.
-A cap for each service would leave some idle, so one router keeps a cap for all. Small bodies pass it by.
+Like any proxy, it takes megabytes of each upload long before a service does.
 """
 
 import argparse
 import hashlib
-import socket
-import threading
-import time
 from collections.abc import Callable, Iterable, Iterator
 from http.client import HTTPConnection, HTTPResponse
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
-from socketserver import StreamRequestHandler
 from xml.etree.ElementTree import Element, SubElement, fromstring, tostring
 
 PIECE_BYTES = 1 << 20
@@ -42,43 +38,21 @@ class Server(ThreadingHTTPServer):
     request_queue_size = 1024
 
 
-class Cap(StreamRequestHandler):
-    """Reads a count of bytes on each line, and answers when they may pass."""
-    disable_nagle_algorithm = True
-    rate = 0
-    free_at = 0.0
-    lock = threading.Lock()
-
-    def handle(self) -> None:
-        for line in self.rfile:
-            with Cap.lock:
-                now = time.monotonic()
-                end = Cap.free_at = max(Cap.free_at, now) + (int(line) / Cap.rate if Cap.rate else 0)
-            time.sleep(end - now)
-            self.wfile.write(b".")
+def pieces(read: Callable[[int], bytes], size: int) -> Iterator[bytes]:
+    return (read(min(PIECE_BYTES, size - at)) for at in range(0, size, PIECE_BYTES))
 
 
 class Router(BaseHTTPRequestHandler):
     protocol_version = "HTTP/1.1"
     disable_nagle_algorithm = True
     services: list[str]
-    cap_address: tuple[str, int]
 
     def setup(self) -> None:
         super().setup()
         self.links = [HTTPConnection(service) for service in self.services]
-        self.cap = socket.create_connection(self.cap_address)
-
-    def pieces(self, read: Callable[[int], bytes], size: int) -> Iterator[bytes]:
-        for at in range(0, size, PIECE_BYTES):
-            piece = read(min(PIECE_BYTES, size - at))
-            if size > PIECE_BYTES // 2:
-                self.cap.sendall(b"%d\n" % len(piece))
-                self.cap.recv(1)
-            yield piece
 
     def body(self) -> Iterator[bytes]:
-        return self.pieces(self.rfile.read, int(self.headers.get("content-length", 0)))
+        return pieces(self.rfile.read, int(self.headers.get("content-length", 0)))
 
     def ask(self, link: HTTPConnection, body: Iterable[bytes]) -> None:
         link.putrequest(self.command, self.path, skip_host=True, skip_accept_encoding=True)
@@ -98,7 +72,7 @@ class Router(BaseHTTPRequestHandler):
         self.ask(link, self.body())
         reply = link.getresponse()
         self.begin_reply(reply)
-        self.wfile.writelines(self.pieces(reply.read, reply.length or 0))
+        self.wfile.writelines(pieces(reply.read, reply.length or 0))
         reply.close()
 
     def ask_all(self) -> None:
@@ -126,16 +100,13 @@ class Router(BaseHTTPRequestHandler):
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("port", type=int, help="the next one is the cap's, on the first service's host")
+    parser.add_argument("port", type=int, help="0 for any")
     parser.add_argument("services", nargs="+", metavar="HOST:PORT")
-    parser.add_argument("--keep-cap", type=int, metavar="BYTES_PER_S", help="only on that host; 0 for none")
     options = parser.parse_args()
     Router.services = options.services
-    Router.cap_address = options.services[0].partition(":")[0], options.port + 1
-    if options.keep_cap is not None:
-        Cap.rate = options.keep_cap
-        threading.Thread(target=Server(Router.cap_address, Cap).serve_forever, daemon=True).start()
-    Server(("127.0.0.1", options.port), Router).serve_forever()
+    server = Server(("127.0.0.1", options.port), Router)
+    print(f"listening on 127.0.0.1:{server.server_port}", flush=True)
+    server.serve_forever()
 
 
 if __name__ == "__main__":

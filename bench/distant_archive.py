@@ -27,16 +27,17 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 from faults.cluster import BIN  # noqa: E402
 from local import Cluster, Figures  # noqa: E402
 
+ROUTER = Path(__file__).with_name("archive_router.py")
 S3_PREFIX_LIMITS = ("prefix_reads=5500", "prefix_writes=3500")
 
 
 class DistantCluster(Cluster):
-    endpoint = ""
+    endpoints: list[str]
 
-    def set_archive(self, *settings: str) -> Any:
-        """Returns the object service's counters."""
-        service = BIN / "cairn-object-service"
-        return json.loads(self.run(service, "fault", "--endpoint", self.endpoint, "clear=1", *settings))
+    def set_archive(self, *settings: str, service: int = 0) -> Any:
+        """Returns that object service's counters."""
+        return json.loads(self.run(BIN / "cairn-object-service", "fault", "--endpoint",
+                                   self.endpoints[service], "clear=1", *settings))
 
     def packs(self) -> list[Path]:
         return [file for file in (self.folder.parent / "objects/bucket/data").rglob("*") if file.is_file()]
@@ -84,28 +85,41 @@ def make_certificate(cluster: Cluster, folder: Path) -> str:
 
 
 @contextlib.contextmanager
-def distant_cluster(options: argparse.Namespace, capacity: int) -> Iterator[DistantCluster]:
-    with tempfile.TemporaryDirectory(prefix="cairn-distant-", dir=options.folder) as folder:
-        cluster = DistantCluster(options, Path(folder, "cluster"))
+def serving(cluster: Cluster, *words: object) -> Iterator[str]:
+    """Gives the address that the server prints."""
+    with subprocess.Popen(list(map(str, words)), env=cluster.environment, stdout=subprocess.PIPE) as server:
+        try:
+            assert server.stdout
+            yield server.stdout.readline().split()[-1].decode()
+        finally:
+            server.terminate()
+
+
+@contextlib.contextmanager
+def distant_cluster(options: argparse.Namespace, capacity: int,
+                    services: int = 1) -> Iterator[DistantCluster]:
+    """Several services stand behind a router."""
+    with contextlib.ExitStack() as stack:
+        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(None, "cairn-distant-", options.folder)))
+        cluster = DistantCluster(options, folder / "cluster")
         cluster.environment.update(AWS_ACCESS_KEY_ID="bench", AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
-        Path(folder, "objects/bucket").mkdir(parents=True)
-        serve = [f"{BIN}/cairn-object-service", "--folder", f"{folder}/objects", "--listen", "127.0.0.1:0"]
-        if options.https:
-            serve += ["--certificate", make_certificate(cluster, Path(folder))]
-        with subprocess.Popen(serve, env=cluster.environment, stdout=subprocess.PIPE, text=True) as service:
-            try:
-                assert service.stdout
-                scheme = "https" if options.https else "http"
-                cluster.endpoint = f"{scheme}://{service.stdout.readline().split()[-1]}"
-                cluster.cairn("up", cluster.folder, "--nodes", options.nodes, "--capacity", capacity,
-                              "--tls", "always", "--archive", "s3://bucket", "--archive-endpoint",
-                              cluster.endpoint, *(() if options.https else ("--archive-tls", "off")))
-                if options.node_memory:
-                    cluster.set_node_memory(options.node_memory)
-                yield cluster
-            finally:
-                service.terminate()
-                cluster.cairn("down", cluster.folder)
+        stack.callback(cluster.cairn, "down", cluster.folder)
+        serve = [BIN / "cairn-object-service", "--listen", "127.0.0.1:0",
+                 *(("--certificate", make_certificate(cluster, folder)) if options.https else ())]
+        addresses = []
+        for number in range(services):
+            objects = folder / f"objects{number or ''}"
+            (objects / "bucket").mkdir(parents=True)
+            addresses.append(stack.enter_context(serving(cluster, *serve, "--folder", objects)))
+        scheme = "https" if options.https else "http"
+        cluster.endpoints = [f"{scheme}://{address}" for address in addresses]
+        front = stack.enter_context(serving(cluster, ROUTER, 0, *addresses)) if services > 1 else addresses[0]
+        cluster.cairn("up", cluster.folder, "--nodes", options.nodes, "--capacity", capacity,
+                      "--tls", "always", "--archive", "s3://bucket", "--archive-endpoint",
+                      f"{scheme}://{front}", *(() if options.https else ("--archive-tls", "off")))
+        if options.node_memory:
+            cluster.set_node_memory(options.node_memory)
+        yield cluster
 
 
 def drain(cluster: DistantCluster) -> Figures:

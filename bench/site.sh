@@ -14,7 +14,7 @@ Usage: site.sh ROLE --buffers H1,H2,... --archive H1,H2,... --folder PATH --secr
 
   --secret FILE        32 or more random letters and digits, the same on every host
   --capacity SIZE      of each node [4GiB]
-  --archive-rate N     bytes a second [no cap]
+  --archive-rate N     bytes a second, in equal parts for the services [no cap]
   --archive-latency MS before each reply [0]
   --archive-folder DIR where the objects go [PATH/archive]
   --tls WHEN           on or off. The object service has no TLS either way [on]
@@ -51,9 +51,8 @@ endpoint=http://$archive:7430
 if ((${#services[@]} > 1)); then
   endpoint=http://127.0.0.1:7431
   router=("$(dirname "$0")/archive_router.py" 7431 "${services[@]/%/:7430}")
-  [[ $role$number != archive0 ]] || router+=(--keep-cap "$rate")
   [[ $role == client ]] || exec setpriv --pdeathsig TERM "${router[@]}" &
-  rate=0
+  rate=$((rate / ${#services[@]}))
 fi
 export AWS_ACCESS_KEY_ID=cairn AWS_SECRET_ACCESS_KEY=$secret
 umask 077
