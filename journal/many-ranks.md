@@ -137,4 +137,4 @@ Whether the stand-in's smaller socket buffers cost some of that rate is not know
 
 **The loop failed twice.** The first time, our own script had left the last test's router running, with its cap of 128 MB/s. Routers also kept more idle connections than a service takes. That wasted five minutes.
 The second time, 10.8 GB were to drain every 10 s at 1.5 GB/s, and the services could take 1.2 to 1.4. The first three versions were persisted after 12, 17 and 34 s, and the fifth stalled for 24 s, so we stopped.
-Nine sound nodes were judged to have a slow way to the archive, and the archive took about twice the third version's bytes. It also stood nearly idle for 2 to 3 s at the end of each version. So this time the drain was the limit.
+Nine sound nodes were judged to have a slow way to the archive, and the fourth version overtook the third. The archive also stood nearly idle for 2 to 3 s at the end of each version. [The causes](uneven-archive.md) lay mostly in the drain.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <deque>
 #include <map>
@@ -22,6 +23,14 @@ class FairQueue {
     if (!has(owner)) turns_.push_back(owner);
     lines_[owner].push_back(std::move(item));
     ++size_;
+  }
+
+  /// Puts it before the owner's items that have a greater key.
+  void push_in_order(Owner owner, Item item, auto key) {
+    push(owner, std::move(item));
+    std::deque<Item>& line = lines_.at(owner);
+    const auto last = line.end() - 1;
+    std::rotate(std::ranges::upper_bound(line.begin(), last, (*last).*key, {}, key), last, line.end());
   }
 
   /// These need an item.

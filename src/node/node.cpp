@@ -241,7 +241,7 @@ class Node {
   TaskRunner tasks_{node_, own_archive_, archive_watch_, indexer_,
                     [this](const archive::Patience& patience) { mounts_.demand_mounted(patience); }};
   StallWatch stalls_{node_};
-  PaceWatch pace_{node_, archive_watch_, router_};
+  PaceWatch pace_{node_, archive_watch_, stager_.fetches(), tasks_.uploads(), router_};
   RelayHost relay_{node_,        shelf_,    tasks_,
                    housekeeper_, registry_, stalls_,
                    pace_,        router_,   [this] { return office_.problem(); }};

@@ -1,6 +1,8 @@
 """The drain's uploads: how many there are, what they cost, and where they go."""
 
 import re
+import subprocess
+import tomllib
 from pathlib import Path
 
 from faults.cluster import Cluster, wait_for
@@ -14,21 +16,47 @@ def packs(cluster: Cluster) -> list[Path]:
     return [file for file in (cluster.dir / "archive").rglob("data/**/[!.]*") if file.is_file()]
 
 
-def test_a_slow_archive_gets_few_uploads_and_each_byte_once(start: Start) -> None:
-    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-rate", "1MB/s")
-    cluster.run("bench", "--run", "r", "--ranks", 64, "--bytes", "24MB", *SMALL_RANKS)
+def most_uploads_until(cluster: Cluster, count: int) -> int:
     most_at_once = 0
 
     def all_arrived() -> bool:
         nonlocal most_at_once
         most_at_once = max(most_at_once, len(list((cluster.dir / "archive").glob("*/.Uploads/*"))))
-        return len(packs(cluster)) > 16
+        return len(packs(cluster)) > count
 
     wait_for("some packs", all_arrived)
-    assert most_at_once <= 4 * 8
+    return most_at_once
+
+
+def test_a_slow_archive_gets_few_uploads_and_each_byte_once(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-rate", "1MB/s")
+    cluster.run("bench", "--run", "r", "--ranks", 64, "--bytes", "24MB", *SMALL_RANKS)
+    assert most_uploads_until(cluster, 16) <= 4 * 8
     cluster.set_archive("rate=0")
     cluster.run("persist", "r", 1)
     assert int(cluster.set_archive("clear=1")["bytes_written"]) < 25_000_000
+
+
+def test_bytes_that_a_proxy_swallows_start_no_more_uploads(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-rate", "4MB/s")
+    usual = (cluster.dir / "cluster.toml").read_text()
+    service = tomllib.loads(usual)["archive"]["endpoint"].removeprefix("http://")
+    router = Path(__file__).resolve().parents[2] / "bench/archive_router.py"
+    with subprocess.Popen([router, "0", service], stdout=subprocess.PIPE, text=True) as proxy:
+        try:
+            assert proxy.stdout
+            config = cluster.dir / "proxied.toml"
+            config.write_text(usual.replace(f'//{service}"', f'//{proxy.stdout.readline().split()[-1]}"'))
+            cluster.kill(*range(4))
+            for node in range(4):
+                cluster.start_node(node, config=config)
+            cluster.wait_healthy()
+            cluster.run("bench", "--run", "r", "--ranks", 48, "--bytes", "72MB", *SMALL_RANKS)
+            assert most_uploads_until(cluster, 5) <= 4 * 8
+            cluster.set_archive("rate=0")
+            cluster.run("persist", "r", 1)
+        finally:
+            proxy.kill()
 
 
 def test_only_a_later_try_looks_for_packs_and_it_skips_those_that_are_there(start: Start) -> None:

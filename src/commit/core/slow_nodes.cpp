@@ -55,6 +55,9 @@ Paces usual_paces(const LiveFacts& nodes) {
     const auto middle = paces.begin() + std::ssize(paces) / 2;
     std::ranges::nth_element(paces, middle, {}, &WayPace::bytes_per_s);
     usual[way] = *middle;
+    const auto quartile = paces.begin() + (std::ssize(paces) + 1) / 4;
+    std::ranges::nth_element(paces, quartile, {}, &WayPace::slowest_bytes_per_s);
+    usual[way].slowest_bytes_per_s = quartile->slowest_bytes_per_s;
   }
   return usual;
 }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "archive/archive.hpp"
 #include "base/limits.hpp"
 
 namespace cairn::node {
@@ -10,6 +11,11 @@ namespace {
 constexpr std::size_t kept_readings = 5s / PaceRecord::period;
 // The time of fewer says more about delays than about a rate.
 constexpr std::uint64_t telling_bytes = 2 * MiB;
+// The way to the archive has no trial, and its requests take longer.
+constexpr Millis telling_trickle = 3s;
+// Less than that, or the only node at work would be blamed for an archive that has turned slow.
+constexpr Millis archive_pace_lasts = 2500ms;
+constexpr std::uint64_t behind_the_slowest = 2;
 
 }  // namespace
 
@@ -28,8 +34,9 @@ bool has_queue(const commit::WayPace& pace, Millis time) {
   return pace.transfers * shard_bytes * (1s / time) >= pace.bytes_per_s;
 }
 
-void PaceRecord::add(const Gauge::Reading& reading, std::uint64_t beside, Instant now) {
-  entries_.push_back({reading, beside, now});
+void PaceRecord::add(const Gauge::Reading& reading, std::uint64_t beside, Instant now,
+                     std::uint64_t slowest_bytes_per_s) {
+  entries_.push_back({reading, beside, now, slowest_bytes_per_s});
   if (entries_.size() > kept_readings) entries_.pop_front();
 }
 
@@ -107,6 +114,25 @@ std::optional<commit::WayPace> PaceRecord::latest(Millis least_busy, Millis with
     if (busy(from, to) >= least_busy) return pace(from, to);
   }
   return bytes(oldest, to) >= telling_bytes ? std::optional(pace(oldest, to)) : std::nullopt;
+}
+
+std::optional<commit::WayPace> PaceRecord::archive_pace() const {
+  std::optional<commit::WayPace> reported = latest(1s, archive_pace_lasts);
+  if (reported)
+    reported->slowest_bytes_per_s =
+        std::ranges::min(entries_, {}, &Entry::slowest_bytes_per_s).slowest_bytes_per_s;
+  return reported;
+}
+
+bool PaceRecord::trickles(const commit::WayPace& usual) const {
+  const auto own = under_load(telling_trickle);
+  // One connection that waits out its losses says nothing of the node, so a probe judges a stall.
+  if (!own || !far_behind(*own, usual) || stalled_amid(telling_trickle)) return false;
+  // Transfers collect at an archive's slowest servers, and some node will have all of its own there. But many
+  // of its peers then have one there too.
+  return own->bytes_per_s / own->transfers * behind_the_slowest +
+             archive::unseen_bytes / (telling_trickle / 1s) <
+         usual.slowest_bytes_per_s;
 }
 
 }  // namespace cairn::node

@@ -28,7 +28,8 @@ class PaceRecord {
   static constexpr Millis period = 100ms;
 
   /// Call it every period.
-  void add(const Gauge::Reading& reading, std::uint64_t beside, Instant now);
+  void add(const Gauge::Reading& reading, std::uint64_t beside, Instant now,
+           std::uint64_t slowest_bytes_per_s = UINT64_MAX);
   /// Over the last `time`, with the bytes beside its own.
   std::uint64_t bytes_per_s(Millis time) const;
   /// The same, if the way was busy for three quarters of that.
@@ -41,12 +42,17 @@ class PaceRecord {
   /// the best shows what the way can do.
   std::optional<commit::WayPace> best() const;
   std::optional<commit::WayPace> latest(Millis least_busy, Millis within) const;
+  /// What a way to the archive reports.
+  std::optional<commit::WayPace> archive_pace() const;
+  /// Whether such a way keeps moving, but far behind its peers, and behind their slowest transfers too.
+  bool trickles(const commit::WayPace& usual) const;
 
  private:
   struct Entry {
     Gauge::Reading reading;
     std::uint64_t beside = 0;
     Instant at;
+    std::uint64_t slowest_bytes_per_s = 0;
   };
 
   std::chrono::microseconds busy(std::size_t from, std::size_t to) const;

@@ -14,10 +14,6 @@ constexpr Millis inflow_suspect_after = 800ms;
 constexpr Millis crowded_suspect_after = 2s;
 // With less, it may only be in the tail of a checkpoint or restart.
 constexpr Millis telling_queue = 100ms;
-// It has no trial, and its requests take longer.
-constexpr Millis archive_suspect_after = 3s;
-// Less than that, or the only node at work would be blamed for an archive that has turned slow.
-constexpr Millis archive_pace_lasts = 2500ms;
 constexpr Millis archive_silent_after = 1s;
 constexpr Millis archive_doubted_after = 4s;
 // Only real work can show that the way to the archive is well, so the node then gets some again.
@@ -36,7 +32,7 @@ bool& part_of(commit::SlowParts& parts, Way way) {
 
 /// What the peers' ways are compared with.
 std::optional<commit::WayPace> pace_to_report(Way way, const PaceRecord& record) {
-  if (is_archive(way)) return record.latest(archive_silent_after, archive_pace_lasts);
+  if (is_archive(way)) return record.archive_pace();
   std::optional<commit::WayPace> pace = record.best();
   // A cache or a socket's buffer moves a burst many times as fast as the way could go on.
   if (const auto sustained = way == Way::link_out ? std::nullopt : record.sustained(suspect_after);
@@ -58,7 +54,7 @@ void PaceWatch::look(commit::NodeFacts& facts) {
   if (reads) next_look_ = after(PaceRecord::period * 3 / 4);
   for (const Way way : all_ways) {
     Case& own = cases_[way];
-    if (reads) own.record.add(Gauge::of(way).read(), bytes_beside(way), Clock::now());
+    if (reads) own.record.add(Gauge::of(way).read(), bytes_beside(way), Clock::now(), slowest_transfer(way));
     if (const auto pace = pace_to_report(way, own.record)) facts.paces[way] = *pace;
     const std::optional<Ground> ground = ground_for_trial(way, own);
     if (!ground) continue;
@@ -74,6 +70,10 @@ void PaceWatch::look(commit::NodeFacts& facts) {
   facts.slow.disk |= facts.disk_stalled;
   facts.slow.archive |= !archive_.fault().cause.empty();
   facts.intake = intake();
+}
+
+std::uint64_t PaceWatch::slowest_transfer(Way way) {
+  return is_archive(way) ? (way == Way::archive_read ? fetches_ : uploads_).slowest_bytes_per_s() : 0;
 }
 
 commit::Intake PaceWatch::intake() {
@@ -103,10 +103,7 @@ std::optional<PaceWatch::Ground> PaceWatch::ground_for_trial(Way way, Case& own)
     if (silent_for(archive_doubted_after)) archive_.doubt();
     if (!usual_.contains(way)) return std::nullopt;
     const Way link = way == Way::archive_read ? Way::link_in : Way::link_out;
-    // One connection that waits out its losses says nothing of the node, so a probe judges a stall.
-    if (behind_for(archive_suspect_after) && !own.record.stalled_amid(archive_suspect_after) &&
-        !is_crowded(link, archive_silent_after))
-      return Ground::behind;
+    if (own.record.trickles(usual_.at(way)) && !is_crowded(link, archive_silent_after)) return Ground::behind;
     return silent_for(archive_silent_after) ? std::optional(Ground::silent) : std::nullopt;
   }
   const Millis patience = way == Way::link_in ? inflow_suspect_after : suspect_after;

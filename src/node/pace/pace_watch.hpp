@@ -3,6 +3,7 @@
 #pragma once
 
 #include "commit/protocol/messages.hpp"
+#include "node/common/transfer_window.hpp"
 #include "node/pace/pace_record.hpp"
 #include "node/pace/trials.hpp"
 #include "node/tasks/archive_watch.hpp"
@@ -12,8 +13,9 @@ namespace cairn::node {
 /// Safe on many threads.
 class PaceWatch {
  public:
-  PaceWatch(Resources& node, ArchiveWatch& archive, net::Router& router)
-      : node_(node), archive_(archive), trials_(node, router) {}
+  PaceWatch(Resources& node, ArchiveWatch& archive, TransferWindow& fetches, TransferWindow& uploads,
+            net::Router& router)
+      : node_(node), archive_(archive), fetches_(fetches), uploads_(uploads), trials_(node, router) {}
 
   /// Takes in the coordinator's medians.
   void hear(commit::Paces usual);
@@ -36,6 +38,7 @@ class PaceWatch {
 
   enum class Ground : std::uint8_t { behind, silent, was_slow };
 
+  std::uint64_t slowest_transfer(Way way);
   commit::Intake intake();
   std::optional<Ground> ground_for_trial(Way way, Case& own);
   /// Whether its other bytes may be what holds back the archive's, or those in the other direction.
@@ -46,6 +49,8 @@ class PaceWatch {
 
   Resources& node_;
   ArchiveWatch& archive_;
+  TransferWindow& fetches_;
+  TransferWindow& uploads_;
   Trials trials_;
   mutable std::mutex mutex_;
   const Instant started_ = Clock::now();

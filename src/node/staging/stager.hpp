@@ -19,6 +19,7 @@ class Stager {
 
   void forget(TxnId txn) { cache_.forget(txn); }
   bool short_of_memory() const { return replies_.contended(); }
+  TransferWindow& fetches() { return bulk_fetches_; }
   void stop();
 
  private:

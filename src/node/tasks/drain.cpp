@@ -10,6 +10,9 @@ namespace {
 constexpr Millis upload_patience = 10s;
 // The word that ends a hold may be lost with its coordinator.
 constexpr Millis longest_hold = 30s;
+// A proxy, or a server's own buffers, may take so much of each upload at once, however slow the archive is.
+// Were that progress, each upload would start the next.
+constexpr std::uint64_t swallowed_bytes = 8 * MiB;
 
 using commit::Pack;
 
@@ -44,6 +47,14 @@ void UploadPauses::await_end(TxnId txn, const std::stop_token& stop) {
   ended_.wait(lock, stop, [&] { return !paused_.contains(txn); });
 }
 
+Uploads::Uploads(std::size_t memory_bytes, unsigned most_streams, UploadPauses& pauses)
+    : pauses_(pauses),
+      memory_(memory_bytes),
+      window_({.least_streams = commit::few_packs,
+               .most_streams = most_streams,
+               .unsure_bytes = swallowed_bytes,
+               .longest_delay = 500ms}) {}
+
 void Uploads::send(Resources& node, client::SegmentReader& reader, const std::vector<Pack>& packs,
                    const std::stop_token& stop, const std::function<void(const Pack&)>& stored, Owner lane) {
   const auto upload = [&](const Pack& pack, const TransferWindow::Progress& progress) {
@@ -54,10 +65,8 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
         return parts->next();
       };
     };
-    const auto sent = [&](std::uint64_t bytes) { progress(bytes - std::min(bytes, archive::unseen_bytes)); };
     check_stop(stop);
-    node.archive->put_stream(name_of(pack), {size_of(pack), open}, {upload_patience, stop, sent});
-    progress(size_of(pack));
+    node.archive->put_stream(name_of(pack), {size_of(pack), open}, {upload_patience, stop, progress});
     stored(pack);
   };
   std::vector<std::uint64_t> sizes;
@@ -68,7 +77,7 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
   Status trouble;
   const auto left = std::make_shared<std::latch>(std::ssize(packs));
   for (std::size_t i = 0; i < packs.size(); ++i) {
-    window_.run(sizes[i], lane, [&, i, left](const TransferWindow::Progress& progress) {
+    const auto transfer = [&, i, left](const TransferWindow::Progress& progress) {
       if (!failed.test()) {
         const auto result = attempt([&] { upload(packs[i], progress); });
         if (!result.ok()) {
@@ -78,7 +87,9 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
         }
       }
       left->count_down();
-    });
+    };
+    // A share that has come from another node goes before the run's later versions.
+    window_.run(sizes[i], lane, transfer, number_of(packs[i].front().id.pack.txn));
   }
   left->wait();
   if (!trouble.ok()) raise(trouble);

@@ -24,10 +24,7 @@ class UploadPauses {
 /// Uploads that share some memory and a window. Safe on many threads.
 class Uploads {
  public:
-  Uploads(std::size_t memory_bytes, unsigned most_streams, UploadPauses& pauses)
-      : pauses_(pauses),
-        memory_(memory_bytes),
-        window_({.least_streams = commit::few_packs, .most_streams = most_streams}) {}
+  Uploads(std::size_t memory_bytes, unsigned most_streams, UploadPauses& pauses);
 
   /// Reads the packs from either tier, uploads them, and tells `stored` of each, on any thread. Returns when
   /// none is under way. After one fails, the rest are skipped and its failure is thrown.
@@ -36,6 +33,7 @@ class Uploads {
       const std::stop_token& stop,
       const std::function<void(const commit::Pack&)>& stored = [](const commit::Pack&) {},
       Owner lane = Owner::none);
+  TransferWindow& window() { return window_; }
 
  private:
   UploadPauses& pauses_;

@@ -25,6 +25,7 @@ class TaskRunner {
   void release(commit::TaskId id);
   void cancel(commit::TaskId id);
   void cancel_all();
+  TransferWindow& uploads() { return drains_.large.window(); }
   void stop();
 
  private:

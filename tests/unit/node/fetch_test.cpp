@@ -58,6 +58,32 @@ TEST(TransferWindow, AsksForNoMoreThanItsMemoryUntilBytesArrive) {
   EXPECT_TRUE(runs_at_once(window, 1, limits::segment_bytes));
 }
 
+TEST(TransferWindow, StartsAnOwnersTransfersByTheirPlace) {
+  TransferWindow window({.least_streams = 1, .most_streams = 1});
+  std::latch queued(1);
+  std::string order;
+  window.run(1, Owner::none, [&](const TransferWindow::Progress&) { queued.wait(); });
+  for (const auto& transfer : {std::pair('c', 2), {'d', 2}, {'a', 1}, {'e', 3}, {'b', 1}}) {
+    const auto note = [&order, name = transfer.first](const TransferWindow::Progress&) { order += name; };
+    window.run(1, Owner::none, note, transfer.second);
+  }
+  queued.count_down();
+  while (window.backlog() > 0) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(order, "abcde");
+}
+
+TEST(Arrivals, ALumpCountsAtItsRateForAsLongAsItTook) {
+  Arrivals arrivals;
+  const Instant start;
+  arrivals.add(8 * MiB, 8s, 1s, start);
+  arrivals.add(2 * MiB, 10ms, 1s, start);
+  EXPECT_EQ(arrivals.bytes(), 3 * MiB);
+  arrivals.forget_old(start + 7s);
+  EXPECT_EQ(arrivals.bytes(), 1 * MiB);
+  arrivals.forget_old(start + 9s);
+  EXPECT_EQ(arrivals.bytes(), 0);
+}
+
 TEST(FetchCache, ServesPublishedBytesWhileTheLoadGoesOnThoughTheyDoNotFit) {
   FetchCache cache(0);
   const format::FrameRef range{{}, 0, 100};
