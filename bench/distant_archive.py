@@ -99,8 +99,9 @@ def serving(cluster: Cluster, *words: object) -> Iterator[str]:
 def distant_cluster(options: argparse.Namespace, capacity: int,
                     services: int = 1) -> Iterator[DistantCluster]:
     """Several services stand behind a router."""
-    with contextlib.ExitStack() as stack:
-        folder = Path(stack.enter_context(tempfile.TemporaryDirectory(None, "cairn-distant-", options.folder)))
+    with (tempfile.TemporaryDirectory(prefix="cairn-distant-", dir=options.folder) as top,
+          contextlib.ExitStack() as stack):
+        folder = Path(top)
         cluster = DistantCluster(options, folder / "cluster")
         cluster.environment.update(AWS_ACCESS_KEY_ID="bench", AWS_SECRET_ACCESS_KEY=secrets.token_hex(16))
         stack.callback(cluster.cairn, "down", cluster.folder)
