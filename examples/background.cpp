@@ -1,4 +1,4 @@
-// Saves a version every 10 steps while it computes, and goes on if one fails. See docs/background.md.
+// Saves a version every 10 steps while it computes, and goes on if one fails. See docs/guides/background.md.
 #include <cairn/cairn.hpp>
 
 #include <iostream>

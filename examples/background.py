@@ -1,4 +1,4 @@
-"""Saves each step while it computes the next, and goes on if one fails. See docs/background.md."""
+"""Saves each step while it computes the next, and goes on if one fails. See docs/guides/background.md."""
 
 import sys
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A job that knows a checkpoint would wait ten minutes can compute instead. The coordinator knew the room exactly,
-but nothing about time: it heard only that a portion of a drain had ended, which at the [example site](../docs/sizing.md)'s size is once in 962 s.
+but nothing about time: it heard only that a portion of a drain had ended, which at the [example site](../docs/admin/sizing.md)'s size is once in 962 s.
 
 ## Measuring the drain
 

@@ -23,7 +23,7 @@ erasure for them, and bounds are moved so that a block's extents stay together. 
 so such erasures have a kind of their own, which the planner collects first.
 
 The segments that inherited entries refer to become a table at the end of the index. Sending each range's list in its
-reply was the first plan. With keys unrelated to their writers, every range refers to nearly all of the [example site](../docs/sizing.md)'s 5 million
+reply was the first plan. With keys unrelated to their writers, every range refers to nearly all of the [example site](../docs/admin/sizing.md)'s 5 million
 segments, far past a message's 16 MiB. The lists are stored as scratch indexes instead, and merged as streams.
 
 ## Wrong guess: a flat index is enough

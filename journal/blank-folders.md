@@ -1,6 +1,6 @@
 # Many blank folders wait
 
-A bare mount point and a new disk look the same. The nodes [remember mounts](../docs/operations.md#several-disks), but only once they have run on them. A tester (a model) moved six folders to
+A bare mount point and a new disk look the same. The nodes [remember mounts](../docs/admin/operations.md#several-disks), but only once they have run on them. A tester (a model) moved six folders to
 new disks and started three nodes before their mounts. They served, and the mounts then hid three shards of each new segment, of which parity covers two.
 An empty disk that was mounted once over three folders left those nodes waiting for it for good.
 

@@ -31,7 +31,7 @@ do. The store is whole: four threads, each appending 2 MiB to a file of its own.
 | Bare io_uring, recycled | 1.93 (1.66 to 2.04) | 0.16 | 7.9 |
 | **The store: threads, a file each** | 1.53 (1.53 to 1.59) | 0.45 | 8.8 |
 
-**Threads.** io_uring was no faster. It saved 0.12 to 0.22 CPU seconds a GB, which at the [example site](../docs/sizing.md)'s 6.9 GB/s would
+**Threads.** io_uring was no faster. It saved 0.12 to 0.22 CPU seconds a GB, which at the [example site](../docs/admin/sizing.md)'s 6.9 GB/s would
 be about one core a node. Sites disable it, so threads must exist anyway, and that core does not pay for a
 second path. A file for each write in flight came within 10% of preallocation and holds no unused room. The
 bare paths left in a454e78. No disk near 6.9 GB/s was available, and one could change this answer.

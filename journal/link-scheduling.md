@@ -31,7 +31,7 @@ Resent segments on a writer's host fell from 28,436 in 3.2 million to 5 in 0.5 m
 
 ## Sizing the window
 
-A fixed window is wrong by a factor of 250 between this test and the [example site](../docs/sizing.md)'s 6.5 GB/s. Sizing it from the mean time
+A fixed window is wrong by a factor of 250 between this test and the [example site](../docs/admin/sizing.md)'s 6.5 GB/s. Sizing it from the mean time
 between a grant and its bytes would mistake slow writers for a queue, and 320 writers on 8 cores are slow. So the
 node takes the *least* such time in each round, less the kernel's least round trip for that connection: a slow
 writer delays its own bytes, but a queue delays everyone's.

@@ -8,7 +8,7 @@ each promise were broken. It has been made eight times, and changed no product c
 
 ## What is promised, and what checks it
 
-Read at commit a8f44bf, and again at 56fa8cb, 6692568, d4c707e and 3e83edd. Rules are those of [the checker](../docs/testing.md#the-checker). Names that start with `test_` are in
+Read at commit a8f44bf, and again at 56fa8cb, 6692568, d4c707e and 3e83edd. Rules are those of [the checker](../docs/internals/testing.md#the-checker). Names that start with `test_` are in
 `tests/system`, shortened with `...`; names with a dot are GoogleTest cases. "Oracle" is the simulator's.
 
 | Promise | Rule | Test |
@@ -244,7 +244,7 @@ Two of the four came with no repair running, so the drain alone can cause them. 
 
 ### On one machine
 
-Each ran once, at load averages of 190 to 250. [Testing](../docs/testing.md#one-machine) has the figures.
+Each ran once, at load averages of 190 to 250. [Testing](../docs/internals/testing.md#one-machine) has the figures.
 
 | Run | Outcome |
 |---|---|
@@ -349,7 +349,7 @@ In place of power cuts, two runs on 8 nodes in network namespaces killed all nod
 together with the archive. Both were read, settled, counted and checked with `--outages`, with no violation. They were small, at load averages up to 680: seed 6400 acknowledged 93 versions and had 505 reads,
 and 6401, with 12 MB versions, 78 and 399. A kill keeps the page cache, so they say nothing about syncs.
 
-The sixth check's slow repair was timed with `bench/repair.sh`, three runs at a time. [Testing](../docs/testing.md#one-machine) has eight of the nine. The ninth was a control in which no share gives way.
+The sixth check's slow repair was timed with `bench/repair.sh`, three runs at a time. [Testing](../docs/internals/testing.md#one-machine) has eight of the nine. The ninth was a control in which no share gives way.
 With the disk lost after 30 s it took 88 s, beside runs of 42 and 51 s. The rest of the drain took 19 to 24 s, and `cairn verify` passed each time. Only the wiped node ever counted as down, but so it was
 in the control. The false failures of the real machines are therefore not shown to be cured.
 
@@ -361,7 +361,7 @@ The other is now in the manual: [an old file with many silent nodes](#an-old-fil
 
 ### An old file with many silent nodes
 
-[Operations](../docs/operations.md#old-copies-of-the-configuration) said that an old `client.toml` works as long as one node that it lists is running.
+[Operations](../docs/admin/operations.md#old-copies-of-the-configuration) said that an old `client.toml` works as long as one node that it lists is running.
 But `Retry::silence` adds 0.5 s after every two tries, also for a node that has not been tried. So the default 60 s cover about 21 silent nodes.
 On loopback, 20 new processes of each kind started at once, with ports that accept and never answer:
 
@@ -577,7 +577,7 @@ none could be started.
 
 ### An open version is not repaired
 
-[Operations](../docs/operations.md) says that replacing nodes aborts no version, and that `cairn wait` returns when a replaced node's shards are
+[Operations](../docs/admin/operations.md) says that replacing nodes aborts no version, and that `cairn wait` returns when a replaced node's shards are
 rebuilt. But `RepairPlan` covers only committed versions. An open one is first repaired in `decide`, once it is finished and indexed. Until
 then it does not count against `healthy`, so its losses add up.
 
@@ -589,7 +589,7 @@ was healthy. The version was then aborted, against `one_failure_costs_only_time`
 3. Close the pipe. The status was healthy, but `put` exits 4. With two nodes it exits 0.
 
 The message is wrong too. It says that the version "lost more shards than its parity covers before it was persisted; `cairn recover` accepts
-the loss", though nothing was committed and nothing needs recovery. The [reasons for an abort](../docs/promises.md#the-life-of-a-version) name
+the loss", though nothing was committed and nothing needs recovery. The [reasons for an abort](../docs/reference/promises.md#the-life-of-a-version) name
 only nodes that *stay* down. Neither `decision.cpp` nor `repair_plan.cpp` changed in these commits.
 **Fixed** by fba3bda, 9e6ba0d and e9d0ee3, and [its last case](open-losses.md#a-restart-of-all-nodes) later.
 
@@ -680,7 +680,7 @@ All eight planted bugs were caught at 3cfc1f8. One edit no longer fitted, and on
 of its return, so the guess was an upload that landed after the sweep. That run's archive was gone, but the mechanism was then shown on
 purpose: drop one node's large packets to the archive, kill it, persist, prune, and let the packets through. Two packs appeared, and
 stayed. Delaying the requests inside the object service had not shown it. The sender is dead, so no check in the drain can help; it takes a second
-sweep, later. It cost only space, and the cluster now [searches for such packs](../docs/versions.md#stray-packs).
+sweep, later. It cost only space, and the cluster now [searches for such packs](../docs/guides/versions.md#stray-packs).
 
 Three failures were the new load's own. A retention rule pruned behind the final read, where no call could say so. Seed 3701 retired every node
 that the credentials' files listed, after which they are not promised to work. With the files kept fresh, it did the same to the process with the
@@ -688,7 +688,7 @@ revoked credential, which no node tells of new ones. The load was mended each ti
 
 ### Every run
 
-Each ran once, unless it is listed again. [Testing](../docs/testing.md#results) has the method.
+Each ran once, unless it is listed again. [Testing](../docs/internals/testing.md#results) has the method.
 
 | Commit | Seeds | Kinds | Faults | Outcome |
 |---|---|---|---|---|
@@ -870,7 +870,7 @@ It had these before the sixth check. On one machine:
 
 `plant` caught all eight bugs at fbed9e3.
 
-On eight machines, set up as [testing](../docs/testing.md#eight-machines-with-power-cuts) says, but with 192 MiB a node:
+On eight machines, set up as [testing](../docs/internals/testing.md#eight-machines-with-power-cuts) says, but with 192 MiB a node:
 
 | Faults | Commit | Versions acknowledged | Reads | Violations |
 |---|---|---|---|---|

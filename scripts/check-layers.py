@@ -6,7 +6,7 @@ import sys
 from collections.abc import Iterator
 from pathlib import Path
 
-PAGE = Path("docs/architecture.md")
+PAGE = Path("docs/internals/architecture.md")
 PARTS = re.findall(r"^\| `src/(\w+)` \|", PAGE.read_text(), re.MULTILINE)
 SUBFOLDERS = {part: re.findall(r"\w+", names)
               for part, names in re.findall(r"^\| `(\w+)` \| ([`\w, ]+) \|$", PAGE.read_text(), re.M)}

@@ -18,7 +18,7 @@ constexpr Millis relay_tick = 25ms;
 constexpr Millis coordinator_tick = 20ms;
 /// The ranks begin, and finish, spread over this time.
 constexpr Millis skew = 1s;
-// The site of docs/sizing.md: 6.5 GB/s a node for 96 s, into a buffer that holds two versions.
+// The site of docs/admin/sizing.md: 6.5 GB/s a node for 96 s, into a buffer that holds two versions.
 constexpr std::uint64_t node_bytes_per_ms = 6'500'000;
 constexpr std::uint64_t node_capacity = 1'400'000'000'000;
 constexpr std::uint64_t segment_footprint = 8 * MiB;

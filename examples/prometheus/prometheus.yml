@@ -1,4 +1,4 @@
-# Scrapes every node. docs/monitoring.md says how to make the two files that it names.
+# Scrapes every node. docs/admin/monitoring.md says how to make the two files that it names.
 rule_files: [alerts.yml]
 scrape_configs:
   - job_name: cairn

@@ -254,7 +254,7 @@ class CAIRN_API Transaction {
   WriteStats commit() { return start_commit(false).wait(); }
   /// Returns at once, so the program is blocked only by its puts, if the memory or the spool holds its
   /// compressed data. Nothing is saved until the commit has ended. The rank's next begin waits until this
-  /// version is sent. See docs/background.md.
+  /// version is sent. See docs/guides/background.md.
   Commit commit_async() { return start_commit(true); }
   /// For wrappers. If it is not `in_background`, the caller will wait, and its core is free to compress.
   Commit start_commit(bool in_background);

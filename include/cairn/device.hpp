@@ -1,4 +1,4 @@
-// Memory that the processor cannot reach by itself, such as a GPU's. See docs/devices.md.
+// Memory that the processor cannot reach by itself, such as a GPU's. See docs/guides/devices.md.
 #pragma once
 
 #include <cstddef>

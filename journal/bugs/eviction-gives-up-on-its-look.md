@@ -12,7 +12,7 @@
 ## What cannot be fixed: `outage-hides-a-purge`
 
 Take two clusters whose buffers are full of persisted versions, and whose archives stop answering at the same moment. Then delete the packs in one. Nothing that reaches a node differs, so both do the same with the next write.
-If they evict, one drops a last copy. If they wait, the other stops its commits for a single outage, against "persisted data does not count" and the [sizing](../../docs/sizing.md) that rides outages out.
+If they evict, one drops a last copy. If they wait, the other stops its commits for a single outage, against "persisted data does not count" and the [sizing](../../docs/admin/sizing.md) that rides outages out.
 A buffer is always full, so that would be every outage. An empty directory is the same case, since an unmounted file system looks like it.
 
 | Option | Why not |

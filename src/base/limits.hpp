@@ -1,4 +1,4 @@
-// Every limit that input can meet. docs/limits.md lists them for users.
+// Every limit that input can meet. docs/reference/limits.md lists them for users.
 #pragma once
 
 #include <cstddef>

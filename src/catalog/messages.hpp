@@ -1,4 +1,4 @@
-// What a proposer asks of a replica, and the one kind of answer. docs/catalog.md has the protocol.
+// What a proposer asks of a replica, and the one kind of answer. docs/internals/catalog.md has the protocol.
 #pragma once
 
 #include <variant>

@@ -1,5 +1,5 @@
 // One try at replacing the catalog, as far as the nodes take part in it. Between its stages the caller
-// reserves a number in the archive, and wins the verdict there. docs/catalog.md has the protocol.
+// reserves a number in the archive, and wins the verdict there. docs/internals/catalog.md has the protocol.
 #pragma once
 
 #include "base/membership.hpp"

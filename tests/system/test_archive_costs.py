@@ -1,4 +1,4 @@
-"""What a version's life costs the archive. -s shows the counts that docs/archive.md extrapolates."""
+"""What a version's life costs the archive. -s shows the counts that docs/admin/archive.md extrapolates."""
 
 import time
 from pathlib import Path

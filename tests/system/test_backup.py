@@ -1,4 +1,4 @@
-"""The steps of docs/backup.md, and what becomes of copies that were made otherwise."""
+"""The steps of docs/admin/backup.md, and what becomes of copies that were made otherwise."""
 
 import shutil
 import subprocess
@@ -38,7 +38,7 @@ def cp(source: str | Path, target: Path) -> None:
 
 def back_up(cluster: Cluster, archive: Path, copy: Path, first: str = "", passes: bool = True) -> None:
     """Runs the page's own commands, after `first`."""
-    steps = (ROOT / "docs/backup.md").read_text().split("```")[1].removeprefix("sh")
+    steps = (ROOT / "docs/admin/backup.md").read_text().split("```")[1].removeprefix("sh")
     for word, ours in ("/lustre/cairn", archive), ("/backup/cairn", copy), ("supernova", "r"):
         steps = steps.replace(word, str(ours))
     done = subprocess.run(["bash", "-c", f"PATH={BIN}:$PATH; {first}{steps}"], env=cluster.env, check=False)

@@ -1,4 +1,4 @@
-"""The log names its ancestors, which tells a backup from another history. See docs/backup.md."""
+"""The log names its ancestors, which tells a backup from another history. See docs/admin/backup.md."""
 
 import shutil
 from pathlib import Path

@@ -9,7 +9,7 @@
 
 namespace cairn::object_service {
 
-/// docs/object-service.md describes each.
+/// docs/internals/object-service.md describes each.
 enum class Fault : std::uint8_t {
   outage,
   error,

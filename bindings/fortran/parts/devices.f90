@@ -1,4 +1,4 @@
-! Arrays in memory that only a copy function can reach, such as a GPU's. See docs/devices.md.
+! Arrays in memory that only a copy function can reach, such as a GPU's. See docs/guides/devices.md.
 module cairn_devices
   use cairn_values
   implicit none

@@ -24,7 +24,7 @@ def metadata() -> bytes:
               f"Summary: {PROJECT['description']}", f"Requires-Python: {PROJECT['requires-python']}",
               *(f"Requires-Dist: {dependency}" for dependency in PROJECT["dependencies"]),
               "Classifier: Typing :: Typed", "Description-Content-Type: text/markdown"]
-    return "\n".join([*fields, "", ""]).encode() + (ROOT / "docs/python.md").read_bytes()
+    return "\n".join([*fields, "", ""]).encode() + (ROOT / "docs/reference/python.md").read_bytes()
 
 
 def entry_points() -> bytes:

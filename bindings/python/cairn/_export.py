@@ -1,4 +1,4 @@
-"""Writes a version as HDF5 or Zarr, a few chunks at a time. See docs/analysis.md."""
+"""Writes a version as HDF5 or Zarr, a few chunks at a time. See docs/guides/analysis.md."""
 
 import os
 import re

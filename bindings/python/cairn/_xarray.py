@@ -1,4 +1,4 @@
-"""`xarray.open_dataset(RUN, engine="cairn")`. Only xarray imports this. See docs/analysis.md."""
+"""`xarray.open_dataset(RUN, engine="cairn")`. Only xarray imports this. See docs/guides/analysis.md."""
 
 import os
 import warnings

@@ -1,4 +1,4 @@
-"""Loads a hierarchy that the AMReX adapter has saved into yt. See docs/analysis.md.
+"""Loads a hierarchy that the AMReX adapter has saved into yt. See docs/guides/analysis.md.
 
     import cairn.yt
     ds = cairn.yt.load(run.open(), "state", particles=["tracers"])

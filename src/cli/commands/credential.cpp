@@ -126,7 +126,8 @@ void spread(Cluster& cluster, const protocol::NoteRevoked& news, Instant deadlin
 void revoke(const Arguments& arguments) {
   const std::string name = required(arguments, "NAME");
   if (name == Grant::unlimited(CredentialId::owner).name)
-    fail(Errc::refused, "the owner's credential ends only with the cluster's secret; see docs/security.md");
+    fail(Errc::refused,
+         "the owner's credential ends only with the cluster's secret; see docs/admin/security.md");
   Cluster cluster(arguments);
   const Instant deadline = after(cluster.patience.timeout);
   const std::vector<Grant> all = cluster.grants();

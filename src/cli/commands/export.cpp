@@ -12,7 +12,7 @@ sys.path = [folder for folder in sys.path if folder]
 try:
     from cairn._export import main
 except ImportError as error:
-    sys.exit("cairn: export needs Cairn's Python package in %s (%s); see docs/python.md" % (sys.executable, error))
+    sys.exit("cairn: export needs Cairn's Python package in %s (%s); see docs/reference/python.md" % (sys.executable, error))
 sys.exit(main(*sys.argv[1:]))
 )";
 

@@ -24,7 +24,7 @@ struct RanksPacks {
   }
 };
 
-// The counts in docs/archive.md rest on these.
+// The counts in docs/admin/archive.md rest on these.
 TEST(PackSizes, AVersionOf40TerabytesHasFewPacksAndSpans) {
   const RanksPacks rank({8000, 64}, 5'000'000'000);
   EXPECT_EQ(8000 * rank.sizes.size(), 88'000);
