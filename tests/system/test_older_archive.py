@@ -1,4 +1,4 @@
-"""What becomes of the versions that a backup lacks, when the cluster goes on in it. See docs/admin/backup.md."""
+"""The versions that a backup lacks, when the cluster goes on in it. See docs/admin/backup.md."""
 
 import shutil
 from collections.abc import Iterable

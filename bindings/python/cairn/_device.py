@@ -1,4 +1,4 @@
-"""Arrays in a GPU's memory, which describe themselves by `__cuda_array_interface__`. See docs/guides/devices.md."""
+"""Arrays in a GPU's memory, which have a `__cuda_array_interface__`. See docs/guides/devices.md."""
 
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
