@@ -67,8 +67,7 @@ class DirectoryReader final : public Archive {
     const auto promise = std::make_shared<std::promise<decltype(work())>>();
     auto result = promise->get_future();
     if (shared_->calls < most_calls) {
-      const auto started = attempt(
-          [&] { start_thread([=](const std::stop_token&) { promise->set_value(work()); }).detach(); });
+      const auto started = attempt([&] { start_detached([=] { promise->set_value(work()); }); });
       // A process with no thread to spare still reads.
       if (!started.ok()) promise->set_value(work());
       const Instant end = after(std::min(patience.without_progress, Millis::max() - grace) + grace);

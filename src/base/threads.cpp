@@ -5,6 +5,7 @@
 #include <array>
 
 #include <csignal>
+#include <future>
 #include <memory>
 
 #include "base/address_space.hpp"
@@ -43,6 +44,16 @@ std::jthread start_thread(std::function<void(std::stop_token)> work) {
          "cannot start a thread: {}; check the limits on threads (ulimit -u) and address space (ulimit -v)",
          error.what());
   }
+}
+
+// glibc's pthread_detach reads the thread's stack once more after it has let the thread free that.
+void start_detached(std::function<void()> work) {
+  std::promise<void> detaching;
+  start_thread([work = std::move(work), detached = detaching.get_future().share()](const std::stop_token&) {
+    work();
+    detached.wait();
+  }).detach();
+  detaching.set_value();
 }
 
 bool sleep_for(Millis time, const std::stop_token& stop) {

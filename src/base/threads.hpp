@@ -29,6 +29,10 @@ constexpr long passing_threads = 8;
 /// Starts a thread with every signal blocked, so that signals go to the application's own threads.
 std::jthread start_thread(std::function<void(std::stop_token)> work);
 
+/// The same for one that nobody joins. Never call `detach` instead: see
+/// journal/bugs/a-writer-crashed-once.md.
+void start_detached(std::function<void()> work);
+
 /// Returns false if a stop was requested.
 bool sleep_for(Millis time, const std::stop_token& stop);
 

@@ -17,7 +17,7 @@ constexpr Millis longest_wait = 200ms;
 
 std::shared_ptr<QueuedOutput> QueuedOutput::start(int descriptor) {
   auto output = std::make_shared<QueuedOutput>();
-  start_thread([output, descriptor](const std::stop_token&) { output->write_all(descriptor); }).detach();
+  start_detached([output, descriptor] { output->write_all(descriptor); });
   return output;
 }
 

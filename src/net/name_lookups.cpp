@@ -38,9 +38,7 @@ void NameLookups::ask(const std::string& host) {
     if (way_back->loop != nullptr) way_back->loop->post([this, host, found] { hear(host, found); });
   };
   try {
-    start_thread([host, answer](const std::stop_token&) {
-      answer(attempt([&] { return look_up(host); }));
-    }).detach();
+    start_detached([host, answer] { answer(attempt([&] { return look_up(host); })); });
   } catch (const Error&) {
     answer(current_failure());
   }

@@ -10,6 +10,7 @@
 
 #include "archive/http.hpp"
 #include "base/budget.hpp"
+#include "base/threads.hpp"
 #include "net/client_health.hpp"
 
 namespace cairn::object_service {
@@ -96,7 +97,11 @@ void serve_for_ever(Service& service, const std::string& address, const TlsConte
       Descriptor socket(::accept4(listener.get(), nullptr, nullptr, SOCK_NONBLOCK));
       if (!socket) fail_errno("cannot accept a connection");
       tune(socket, service.conditions.link.rate());
-      std::thread(serve, std::move(socket), std::move(place), std::move(unproven)).detach();
+      using Held = std::tuple<Descriptor, Budget::Share, Budget::Share>;
+      start_detached(
+          [&serve, held = std::make_shared<Held>(std::move(socket), std::move(place), std::move(unproven))] {
+            std::apply(serve, std::move(*held));
+          });
     } catch (const std::exception& error) {
       // Out of descriptors or threads: the connections that end will give some back.
       fmt::print(stderr, "cairn-object-service: {}\n", error.what());
@@ -105,9 +110,9 @@ void serve_for_ever(Service& service, const std::string& address, const TlsConte
   };
   // Starting a thread is slow on a busy machine, and a newcomer may be queued behind thousands of strangers.
   for (int more = 1; more < acceptors; ++more) {
-    std::thread([&] {
+    start_detached([&] {
       for (;;) accept_one();
-    }).detach();
+    });
   }
   for (;;) accept_one();
 }

@@ -50,9 +50,7 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
     if (!entries_.back().batch.copies.empty()) in_memory_.push_back(entries_.back().number);
     if (!memory_is_low()) return;
     if (std::exchange(started_, true)) return work_.notify_one();
-    const auto started = attempt([&] {
-      start_thread([self = shared_from_this()](const std::stop_token&) { self->serve(); }).detach();
-    });
+    const auto started = attempt([&] { start_detached([self = shared_from_this()] { self->serve(); }); });
     if (!started.ok()) give_up(started.failure());
   }
 
