@@ -59,3 +59,17 @@ Of the three large errors, one was a run's first version, which is assumed not t
 waited. The other two were consecutive versions on 9 nodes (0 for 8.6 s, and 2.1 for 14.1 s). The old design missed
 the same two at the same time. Repeated alone, that seed was within 0.41 s, so we suspect that the load had a node
 counted as down, but did not confirm it. Near a step of the staircase, any small error costs a whole version's drain.
+
+## The rules in full, as of 0.5.0
+
+| It assumes | From |
+|---|---|
+| Compression and parity | The worst compression and the best striping of the run's last three versions of 1 MiB or more that have no base. With none, no compression |
+| Open versions | They commit at the size that they have claimed so far |
+| Other runs | They have [their shares](../docs/admin/sharing.md). A version past a quota does not fit |
+| Persisted data | It can be evicted. Once the drain has stalled and the archive [shows nothing](../docs/admin/archive-faults.md#eviction), only free room counts, and the wait is unknown |
+| The drain's rate | Its last 20 s of work. It is unknown for a moment after a failover, and after 10 s without progress |
+
+Of 26 waits with a median of 8.4 s, 22 were forecast to within 1 s, and the worst was 13 s off (`bench/advice.py DIR
+--versions 20 --archive-rate 10MB/s --capacity-mib 600` on 4, 6 and 9 nodes of one busy 32-core machine). Room comes
+back a whole version at a time, so a small error in the size can cost one version's drain.

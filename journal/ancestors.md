@@ -49,3 +49,17 @@ Two rewritten tests had become weaker. Once every known owner is fenced, only a 
 ## The cost
 
 `--older-archive` used to take a backup that the cluster had gone back from, and dropped those versions from its log. That backup is the same log as the original in use, so it is refused now.
+
+## The rules in full, as of 0.5.0
+
+| The archive was last written by | It is |
+|---|---|
+| This catalog, or an ancestor before the fork | A backup |
+| An ancestor beyond the fork | Another history: the original of the copy that you recovered from, or a backup that you have gone back from |
+| A catalog that descends from this one | A successor's. This cluster [stops](../docs/reference/promises.md#beyond-one-failure) |
+| Any other | Another cluster's. That includes a trial on a copy, and a backup from between two returns to an earlier one |
+
+`--older-archive` takes only a backup. So does `cairn recover --yes`, which also takes a successor's, if any of the catalog is left. Otherwise they exit 7, or the nodes do at their start.
+Correct the `url`, or name an empty archive and run `cairn init`. To go on from such an archive's own versions, start on empty folders.
+
+A log of 0.4.0 or earlier names no ancestors. If the catalog does not know its last writer, `recover --yes` refuses it, and `--older-archive` demands a version that both have, from among those since the backup's last recovery.

@@ -63,3 +63,16 @@ reader was still waiting after 15 s when the archive was paused. A plain deadlin
 that are queued for a slow but working archive, which must succeed. So the node times each waiter against the last moment at
 which the archive sent it anything. Replies under 4 KiB count only when they end a fetch, or a stream of 503s would look like
 progress. `verify` and `stage` now send their patience too. `tests/system/test_timeouts.py` fails without the change.
+
+## Figures that the manual had
+
+| A whole `cairn get`, median of 5 (range) | A directory | S3 with 20 ms a request |
+|---|---|---|
+| One small block of the newest of 10 versions | 0.020 s (0.018 to 0.024) | 0.19 s (0.19 to 0.20) |
+| The same of 10,000 | 0.13 s (0.12 to 0.15) | 0.37 s (0.34 to 0.39) |
+| 1 GiB of random bytes | 0.47 s (0.46 to 0.51) | 1.43 s (1.36 to 1.55) |
+| The same, evicted, through a cluster of 16 nodes | | 2.06 s (1.99 to 2.14) |
+
+These are from `bench/archive_alone.py` on a 32-core VM that was busy with other work, as of commit f8821a2. S3 is the object service on
+loopback, without TLS, and the files were in the page cache. A reader keeps a third of its memory, up to 32 MiB, in flight
+as requests of about 1 MiB. It holds the records of all the archive's runs in memory.

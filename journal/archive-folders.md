@@ -38,3 +38,10 @@ the last pack that it put in each folder. If that is still there, the folder is 
 
 `DeleteObjects` takes 1,000 names, but we assume that each counts against its prefix. Sorted names would send all nodes to the same folder at once, so each batch takes from all folders, and a task deletes 1,000 names a second.
 Sixty-four nodes then prune the lab's version in under 20 s. Not every server has the call, so whatever it does not confirm is deleted singly.
+
+## The rules in full, as of 0.5.0
+
+A pack is written in its own folder as `.Upload-*`, synced and renamed; then that folder is synced. So it has the striping that is set on `data/`,
+and no rename crosses folders, which on Lustre would lock the whole file system. An entry of the log is written in `.Uploads/` and linked into place.
+A pack that is found there already counts only once its folder has been synced again.
+`.Uploads/` has a folder for each host, with a link to each unfinished file, and those that a crash left are deleted by a later writer once they are an hour old.

@@ -56,3 +56,36 @@ With 300 uploads at a cap of 100 MB/s, a probe read 4 KiB at a time.
 
 The first row is today's code with `small_transfer_bytes` set to 0. With two lanes, caps of 1, 100 and
 500 MB/s were met within 0.4% over 4 to 12 s, with 1 to 300 clients. The service's memory peaked at 77 MiB.
+
+## The rules in full, as of 0.5.0
+
+| The server | Cairn |
+|---|---|
+| Acknowledges an upload | Believes it if the reply repeats the upload's CRC32C and a `HEAD` gives the right size |
+| Does not repeat a CRC32C that follows the body as a trailer | Sends every object with a signed SHA-256 from then on. The drain then reads each pack from the buffer twice |
+| Refuses an upload with such a trailer, or fails six in a row | The same, if it takes the signed one |
+| Says 403, with a time that is far from the node's | Signs by the server's time from then on |
+| Acknowledges a log entry | Reads it back. Every try also looks before it writes |
+| Does not confirm a name in a batch of deletions | Deletes that object by a request of its own |
+| Says 404 `NoSuchKey` | Reports the object absent. No other reply means that |
+| Says 404 in another way, 408, 429 or 5xx; says 200 without an `ETag`; loses a reply; cuts a body short | Tries again, then reports "unavailable" |
+| Names another region for the bucket | Uses that region from then on |
+| Says `NoSuchBucket`, 403 or 501; redirects elsewhere; has an untrusted certificate | Reports "refused" at once, with the server's reason |
+| Ignores `Range` | Takes the range out of the whole body |
+| Sends a range with status 200 | Goes by its `Content-Range` |
+| Pages a listing with no continuation token | Goes on from the last key |
+| Omits objects from a listing | Asks for an object by name before it reports it absent |
+
+An operation gives up after a time without progress, 20 s by default. A slow transfer that keeps moving is
+never cut, and an upload gets up to 33 s more for the bytes that lie in the sockets' buffers.
+
+AWS buckets are addressed as virtual hosts, unless their names have dots. Other endpoints get the bucket in the path.
+
+On NFS, the server is asked again before an object is reported absent.
+A node cannot end a call that hangs in the file system. A reader of the archive alone says "unavailable" at its timeout.
+
+A node that fails in the archive asks three others to try. If one succeeds, the node leaves all fetches, drains and sweeps to the others until
+its own archive answers again, and `cairn status` names it. The cluster is then not healthy, unless the cause is a `url` that
+names another archive. This covers a missing mount, wrong keys, a cut link and an older copy.
+
+When the archive fails a read, the nodes also ask each other for a staged copy. A try that gets no answer in 20 s is repeated with twice the time, up to the reader's timeout.

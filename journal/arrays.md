@@ -80,3 +80,23 @@ Neighbouring nodal boxes share faces, which an array forbids, and their copies n
 owner makes the array readable by coordinates, but a restart would then differ from the run that went on. So each box's
 upper faces are also kept with its ghost cells, in a second array with a row a box. The row's order is defined by plain
 loops, not by AMReX's box subtraction, whose order a later AMReX may change.
+
+## The check for overlaps, and its cost
+
+1. Each range of the index checks the boxes below each node of height 2 or less as it builds that, in memory: at most
+   about 32,000 boxes. No range starts between a box and its extents.
+2. The node that leads the build gets one link for each array of each range, and writes the `y` entries.
+3. If an array has higher nodes, or parts in several ranges whose bounds meet, the nodes share out those parts. They walk
+   two subtrees at a time in the stored index, and load only children whose bounds meet, through caches of fixed size.
+
+From `array_bench tree`: a million boxes in three dimensions and 24 ranges, in memory, on one core of a busy AMD EPYC virtual
+machine; one run, as of commit 513ac33. Pages are counted for a reader that has none yet, of 700 to 1,100 in all.
+
+| Boxes | Build, µs a box | Step 3, µs a box | Pages to find a cell: mean | Most |
+|---|---|---|---|---|
+| Cubes of 32 | 0.82 | 0.17 | 8.0 | 11 |
+| Cubes of 25 | 0.77 | 0.17 | 8.3 | 12 |
+| Pencils | 0.67 | 0.09 | 6.8 | 9 |
+| Slabs | 0.64 | 0.03 | 5.1 | 7 |
+| Sides of 16 to 128, mixed (823,310 boxes) | 0.76 | 0.19 | 9.1 | 14 |
+| Random cuts, with sides from 1 to a million | 3.07 | 6.56 | 43.2 | 125 |

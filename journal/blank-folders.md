@@ -1,6 +1,6 @@
 # Many blank folders wait
 
-A bare mount point and a new disk look the same. The nodes [remember mounts](../docs/admin/operations.md#several-disks), but only once they have run on them. A tester (a model) moved six folders to
+A bare mount point and a new disk look the same. The nodes [remember mounts](../docs/admin/disks.md#several-disks), but only once they have run on them. A tester (a model) moved six folders to
 new disks and started three nodes before their mounts. They served, and the mounts then hid three shards of each new segment, of which parity covers two.
 An empty disk that was mounted once over three folders left those nodes waiting for it for good.
 
@@ -45,3 +45,24 @@ It writes nothing while it waits, which is why three stray mounts leave no trace
 
 The first version refused every other call. A wiped node whose file listed only retired nodes then waited for ever, as the coordinator could no longer give it the map. It now takes the list of members from that.
 It also refused `status`, so that a cluster with no disk left no longer showed `needs_recovery`, which scripts wait for. A waiting node now shows that once it hears two other blank ones, and not for silent ones, which may return.
+
+## The rules in full, as of 0.5.0
+
+Any number of nodes may get blank folders in turn. Each counts as blank until the archive has taken note of it, a second later, so in an outage the third waits.
+If a disk with the node's earlier folder is then mounted over the new one, the node waits, and status says that the disk `hides a later folder`:
+
+| To | Do |
+|---|---|
+| Go on as before | Unmount the disk |
+| Move to the disk | Stop the node, and replace the folder on the disk with a copy of the one beneath |
+| Give up the one beneath | Stop the node, and empty the folder on the disk. That is the loss of one disk |
+
+The other nodes and the archive remember the mount point of each node's `folder`. While that is bare, the node counts as down, and `cairn status` says why.
+It starts when its disk or a new one is mounted there. A container must be restarted to see it. To go on without one, rename the folder with its contents and change the node's `folder`, or put a copy of the disk's folder at that path.
+A bind mount counts as bare if its source shows that, and so does one in the place of a whole disk.
+
+A node remembers each disk's mount point, and writes nothing there while it is bare. It serves with its other disks. With none, it waits for the mount, and its log says so.
+At the first start after an upgrade from 0.3.0, a disk counts as bare if it has neither `shards/` nor a file system of its own.
+
+A node that starts with an empty disk in the place of one that it has had serves too. Until repair has made up for that disk, status says
+`node N misses the disk`, a read that needs it is "unavailable", and `cairn recover` exits 7. Mount the disk, and the node takes it back by itself. If it is gone for good, add `--disks-gone`.

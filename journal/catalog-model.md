@@ -116,3 +116,18 @@ disks. It was stopped after 7 minutes with no error, and printed no count. It fi
 - The first model kept taking steps after its last ballot had been polled. Leaving those out took one search from 1,191,217 states to 152,152.
 - `first_unsteadies` and `lower_is_empty` seemed idle with seven nodes and four seats. Each loses a write with eight nodes and five seats.
 - `higher_note` seemed idle too, until the search had a change of members and two bad disks in turn.
+
+## All the models, as of 0.5.0
+
+| Model | Has | Checks |
+|---|---|---|
+| `catalog.cpp` | Elections, writes, confirms, notes, changes of members, founding, recovery and imported states, on 4 to 8 nodes. Messages are lost, late or repeated, and one running node at a time has an old or empty disk | No acknowledged write is lost, and no confirm is stale. A ballot has one winner, and a term one life. A restart of all with one bad disk and one dead node elects |
+| `catch_up.cpp` | One member that catches up by missing writes or by pages, across ballots | A stamp names one state |
+| `recovery.cpp` | One or two recoveries that stop at any step, against members that return, elect and write, with a restart and an old disk | No write that began after a recovery's reservation is lost to it, and it adopts the latest records |
+| `halting.cpp` | A catalog that goes back to any earlier state, nodes with notes that start at any time, failovers, and an archive that is slow, down or another's | No answer is older than the notes or the archive prove, a recovery keeps what they proved, and nothing halts needlessly |
+| `meeting.cpp` | Two ranks that call twice, give up or are interrupted, and save. Requests are late or repeated, answers are lost, and the coordinator changes | Ranks go on only if all were inside, and with one version. A refusal is for all, and fences nobody. No version mixes two tries |
+| `upgrade.cpp` | Five etcd members, of which one has diverged or is damaged and one is dead, and a merge that is cut short | No write of a member that answers is lost, and no wrong bit deletes |
+| `commit.pml`, for Spin | Writers, a reader and a deposed coordinator | An outcome never changes, and no read is stale |
+
+Each line of `expected.txt` says how its search must end. `WITHOUT=` removes one rule, and the search must then break the named property.
+`GOAL=` must reach a good state. `catalog_state.hpp` lists the catalog's rules and bounds.

@@ -142,3 +142,20 @@ No failed seed lost anything. Each aborted a version although only one node had 
   fails on later code even without that, so `leader_test.cpp` scripts the case.
 - The 37 began when an unfit version became a refused base. In the one that was traced, 3,031,827, the base is unfit for
   a moment, so one rank is refused and never comes, while the others open the version and wait for its deadline.
+
+## What is checked, as of 0.5.0
+
+| Checked | How |
+|---|---|
+| One stamp, one state | After each change, a disk's records equal those that its stamp names, byte for byte |
+| No acknowledged write is lost | Every later winner of a ballot has it |
+| No stale answer | No write or confirm succeeds if a later term was claimed before it began |
+| A recovery spares a living catalog | With true names for `--stopped`, its first state has every acknowledged write that began after its reservation |
+| Progress of the catalog | It serves after a restart of all with one bad disk and one dead node, after two of five die, and across a lasting cut. It asks for `recover` only after a recovery has won, and wins no ballots when all is quiet |
+
+`cairn-catalog-sim` keeps to one bad running node at a time. `cairn-sim` does not. If two bad nodes promise one ballot and one of them has
+records, that ballot may lose a write: such a seed ends there, and is counted apart. It excuses a halt or a recovery only after two bad disks at once or a rival catalog, and a lost
+version only if two faults hit a segment before it was whole again. A halted catalog must change nothing.
+
+`catalog_races_test` has scripts for the races that seeds seldom reach. `plant-catalog` takes each rule out of a temporary copy of
+`src/catalog`, and fails unless a seed or the expected script notices. CI does that for the recovery's rules only (`test_planted_recovery.py`).

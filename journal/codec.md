@@ -81,3 +81,19 @@ spoils the compressible frame after it.
 
 Rising IDs spend a bit on a sign that never changes. Untyped records at `best` pay for both zstd and prediction, about 300 MB/s on
 the LAMMPS file. A plane over 128 KiB leaves no room for a second in its frame, so it gets no prediction along z.
+
+## Figures that the manual had
+
+`codec_bench FILE...` measures files, and `codec_bench` alone measures made-up data. These are from one core of a busy
+32-core AMD EPYC virtual machine with AVX-512, checksums included. The mesh is 23 MB of doubles from a real adaptive
+Rayleigh-Taylor run; its speeds are the range of three runs, as of commit b9bd6e1.
+
+| Data | Fast: ratio | Encode, GB/s | Decode, GB/s | Careful: ratio | Encode, GB/s | Decode, GB/s |
+|---|---|---|---|---|---|---|
+| Mesh, a block for each variable | 1.48 | 1.7 to 1.9 | 2.5 to 2.6 | 1.59 | 0.8 to 0.9 | 1.1 to 1.2 |
+| Mesh, a 4-D block for each box | 1.48 | 1.9 to 2.3 | 2.5 to 2.9 | 1.59 | 0.9 to 1.0 | 1.2 to 1.3 |
+| Mesh, `.npy` files as bytes | 1.48 | 1.4 to 1.8 | 2.3 to 2.9 | 1.58 | 0.6 to 0.9 | 1.2 to 1.3 |
+| A LAMMPS restart file as bytes | 2.04 | 0.8 | 1.4 | 2.04 | 0.3 | 1.5 |
+| Made up: smooth floats | 5.9 | 2.1 | 2.7 | 6.7 | 0.9 | 1.2 |
+| Made up: a mostly quiet region | 28 | 6.1 | 8.0 | 43 | 3.5 | 5.6 |
+| Random bytes (`none` encodes at 9.3) | 1.00 | 6.9 | 10.8 | 1.00 | 7.0 | 8.6 |

@@ -66,3 +66,31 @@ which nothing tells from a `begin` that timed out and will be repeated.
   every write, and from a linearizable read before each batch of answers.
 - Every timer counts ticks, each worth at most 200 ms, rather than wall time. Otherwise a process that wakes from
   a pause condemns all its peers before it reads their heartbeats.
+
+## The rules in full, as of 0.5.0
+
+A paused node may pass on a copy of a request long after its call has ended, and such a copy does nothing. An order, such as a mark, first
+fetches a turn, and acts only if no order on the same run, version or membership has had that turn or a later one (`replay_guard`). A party's first report needs a date of this term that is under
+30 s old, and the coordinator remembers ended and refused parties for longer than that (`parties`).
+
+Between a node and the coordinator, about 1 MiB is under way in each direction (`send_window`); the rest waits its turn.
+A rank reports every 200 ms, or in a large job as seldom as once a second.
+A home keeps a rank's routine progress to itself for up to 2 s, or a sixteenth of the deadline. A receipt waits for the next heartbeat
+while another of the version's ranks there has not got as far. A home's ranks share one verdict, and it forgets each as it tells it of the commit. The cluster's
+map carries its placement groups only to those who lack them. [Scale](../docs/scale.md) has the resulting traffic.
+
+| Silent for | Then |
+|---|---|
+| A node, to a reader or writer: 0.5 s | Its shards are read around or left out. A bulk read on a full link waits up to 5 s |
+| A home, to a writer: 0.6 s | The writer tries other nodes beside it, and moves only to one that answers sooner. It then sends its report and keys again. Late answers lengthen this time |
+| The coordinator, to the catalog's members: 0.5 s | They [elect another](../docs/internals/catalog.md#the-protocol), which announces itself once it serves |
+| All but two nodes, to the coordinator: 4 s | It resigns, and does not stand again until another node has called it, or for a minute |
+| A disk, to its node: 10 s | The coordinator counts that node as down, which then fails the calls that wait for it (`stall_watch`) |
+| A node, to the coordinator: 1 s | It is down, and its tasks go elsewhere |
+| A writer's process, on all its connections to its home: the lease (10 s) | It is dead. A connection that it has closed gets 1 s |
+| An admitted rank, to a new coordinator: the lease | It is dead. Three nodes keep the list of admitted ranks (`open_copies`), in case its home is gone too, with the bytes that each node has had |
+
+A node that answers but is [slow](../docs/admin/slow-nodes.md) finds that out itself, and the map steers work away from it. No promise depends on that, or on these times.
+
+A client picks its next node at random among those that it has not yet tried (`node_search`). Every third try goes to one that it believes to be
+down, since its map may be old.

@@ -38,3 +38,23 @@ A reader whose credential was revoked waited out its 60 s timeout. Each shard's 
 reached", which is retried. The test passed, as the message did end in "revoked"; its running time gave it away.
 
 The error for a bad `tls` value quoted the value. The test that moves the secret to other keys found it there.
+
+## The rules in full, as of 0.5.0
+
+Nodes check each message, so a program that speaks the protocol itself gains nothing:
+
+- A shard or a segment names its version. A node asks the coordinator once for that version's run, and remembers it.
+- A credential's writers cannot name those of another credential. Jobs that share a credential trust each other.
+- No credential can send what only nodes send, or pose as a node to other clients.
+- A message that has not been classified is for administrators. The lists are in `src/node/auth/required_access.cpp` and
+  `src/commit/ledger/permission.cpp`.
+
+Revocation is immediate on the nodes that answer, for open connections too, and the holder's open versions abort. If a node
+does not answer, `revoke` waits up to 30 s, after which that node no longer honours the credential. With a shorter `--timeout` it exits 6.
+Expiry goes by each node's clock.
+
+Revoking an administrator also revokes what it issued, and what those issued in turn, and names each. Your own credential and those that
+you issued are spared. If the administrator is merely leaving, give `--keep-issued`. `list --json` shows each one's issuer.
+
+The catalog holds the issued credentials, so while none serves, `status` and `recover` take the owner's. They [outlive the buffer](../docs/reference/promises.md#beyond-one-failure), as the archive has each one's name and rights. It has no key: those follow from the cluster's secret.
+`revoke` succeeds only once the archive knows, and otherwise exits 6 with the revocation in force. Revoking your own credential does not wait for that.

@@ -94,3 +94,48 @@ The power-cut test caught the files exceeding the capacity: a cut brought back d
 then added tables to them. An overfull folder now gets none. Each of seven planted bugs fails a test: no sync,
 no folder sync, no sync at start, no sync after a rename, no check of scanned bytes, no mask, and no check after
 a read.
+
+## The rules in full, as of 0.5.0
+
+A node asks the file system what alignment direct I/O needs. If that is
+more than a page, as with sectors of 16 KiB, the same files go through the page cache.
+
+A file with a valid table is listed from the table alone. Any other is synced, then scanned: every page
+that no whole record covers is tried as a header, and a record counts only if its bytes pass their
+checksum. The file is then cut after its last whole record, or deleted if it has none. If a shard is in
+two files, the higher serial wins. The folder is synced before anything is served.
+
+A file in which a read fails is neither cut nor deleted. Its readable records are served, and it is scanned again, at least every
+15 s, until all of it has been read or its version has left the buffer.
+
+- Eviction takes a file at a time: staged copies first, then the evictable transaction of the lowest age.
+  A staged copy never evicts its own transaction's copies. While one of a transaction's copies has been used
+  in the last 30 s, they all go only after the evictable shards.
+- In a buffer of 1 GiB or more, a transaction that has already written a file's worth recycles the files
+  that it evicts: it renames one, syncs the folder, and overwrites it. The part not yet overwritten counts
+  against the capacity but is not reported as used, and is cut off before any put is refused.
+- The store leaves 1/16 of the file system free, up to 256 MiB, because the catalog may share it.
+
+| Event | Result |
+|---|---|
+| A write or a sync finds the file system or the quota full | The records are written again after an eviction, or refused as "buffer full". The sync is not repeated. |
+| A write or a sync fails otherwise | The disk has failed, and takes no put until the node restarts. Its other disks go on. Durable shards are still served. |
+| A shard is put again | It is compared with the one that is held. Other bytes are refused, which aborts their version. |
+| A shard cannot be read | It counts as missing, so repair rebuilds it. Its bytes stay until another copy is on that disk or its version leaves the buffer. Reads and the scrub try it again, and it is held once one succeeds. |
+| A shard fails its checksum | It is forgotten, and its file loses its table so that a restart does not list it again. |
+| `verify` finds a shard wrong, or a start finds it on two disks with different checksums | The same, and its first page is zeroed. Repair or `verify` writes the right one. |
+| A file or the folder vanishes | Within a second its shards count as unreadable, and the disk has failed. They are served again if it returns. |
+
+A shard that is unreadable, or may lie on a disk that has failed or could not be opened, is never reported as absent. A read that needs
+it is "unavailable", and so is a `cairn recover` that would give its version up. `--disks-gone` gives it up all the same.
+
+The scrub reads every shard at the configuration's `scrub_rate`, unevictable ones first. After each cycle it rests for
+as long as the cycle took, from 2 s to 10 minutes. It goes at a sixteenth of its rate while a checkpoint or
+restart uses the disk.
+
+Up to 4 MiB of writes are at the device at once. For 5 s after a small read, that allowance halves, down to one
+shard, whenever a write takes over 2 ms and three times its time on the idle device.
+
+`disk_bench FOLDER` writes 2 GiB through the store while it reads 64 KiB every millisecond. It prints the
+rate, the CPU time, the latencies and the time to start again. `--full` starts from a buffer that is full
+of evictable shards.

@@ -82,3 +82,15 @@ A node's peak memory rose from about 140 MiB to between 244 and 302. The goal, 9
 
 - Read-ahead sees one call. A program that reads a small block at a time gains nothing.
 - Reading with no cluster is unchanged, and bound by the reader's window.
+
+## The rules in full, as of 0.5.0
+
+A segment's ID is also its place in the archive, so an evicted frame is one ranged request. Each segment
+has an owner node, which makes that request once for all who wait, and only for bytes that it lacks. For a restart or a large read it fetches
+the whole segment and keeps a staged copy, if unpersisted data leaves room. A node that is asked for the same
+bytes many times sends the readers to their own contact nodes' caches.
+
+A node that alone cannot use the archive refuses such work at once (`archive_watch`). A node replies before it writes the copy. It runs from 8 to 256 fetches by the rule of the drain's uploads (`transfer_window`). A fetch takes
+its memory when its first byte comes. A reader's own memory cannot cover a distant archive's delay, so during a
+large read it has the owners stage the segments that it will want next. They do so only if there is room. In a long pack, one node owns a *span* of 128 MiB, and
+segments that wait in its queue share a request (`span_queue`). An owner that falls silent keeps its staging until the map or a broken connection says that it has gone.

@@ -75,3 +75,20 @@ Twenty checkpoints of 1.25 GB every 14 s on 16 nodes, with readers, retention an
 
 A share that fails, as when its node dies, releases the next version and then competes with it. It also goes whole to one node,
 which then has two. Shares are equal even if nodes' links are not.
+
+## The rules in full, as of 0.5.0
+
+A segment table of up to 32,768 entries is read whole by every node that works on it. A longer one is cut into *stretches* of whole packs, up to 32
+for each node, and a task of a drain, repair, check or sweep reads only its own (`task_scheduler`). A node has two at a time, and gets another as one ends.
+
+The coordinator gives each node a numbered share of a version. Every node deals the segment table's packs by the same rule
+into shares of nearly equal bytes (`drain_share`), so a share is the same wherever it is tried again. A node asks for a pack's
+data shards in order, checks every frame and sends the bytes on as they come, so an upload holds 2 MiB (`pack_reader`). Where a shard is missing or
+damaged, it reads the rest of that segment whole. It runs from 4 to 64 uploads: one for each MiB that has surely arrived in the last half second, or in two of the
+archive's delays, up to a second (`transfer_window`). A proxy may hold 8 MiB of each, so those count only at its end. A run's older packs start first. When all shares are done, one node looks for every pack in its own archive, and
+writes the version's record into the log. Only then is it persisted. Versions of up to 4 MiB drain beside large ones, but a run's versions
+are persisted in ID order, unless one cannot be read (`overtaking`).
+
+Runs [drain side by side](../docs/admin/sharing.md#a-fair-drain) (`drain_pauses`). A large version starts when seven eighths of the one before it in its run are sent, or three quarters of its shares are done, but at most 10 s before its end. It is *held*:
+its nodes find their packs, and upload only when the older version is all sent, has a failed share, or has had under half
+of the usual rate for 8 s. The coordinator sees that from the bytes that the nodes report. A node ends a hold by itself after 30 s.

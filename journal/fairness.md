@@ -43,3 +43,21 @@ serve clients in turn, and one client gets at most three quarters of a budget. N
 
 Calls over a connection's bound fail instead of being left unread. Confirmations share the connection, so leaving it unread
 would stop the very replies that make room.
+
+## The rules in full, as of 0.5.0
+
+| A client | Then |
+|---|---|
+| Freezes while it waits for a node's link | 800 ms into the first wasted turn, the node asks all who wait for a sign of life, and passes over the silent |
+| Wastes turns, or trickles | Its turns hold up nobody else for the next 2 s |
+| Stops while it holds memory that others need | After 1 s, its connection or its unsent replies fail, and it tries again when it wakes |
+| Floods | It gets at most three quarters of each memory budget and of the descriptors, and takes turns with others in every queue for disk or archive reads |
+| Has no credential | It is closed after 30 s. When strangers hold an eighth of the descriptors, the oldest is closed at once |
+
+`build/bin/net_bench` times eight shards of 512 KiB on loopback beside 100 such connections. Three runs on a busy machine, as of commit 244281d:
+
+| Beside | Seconds |
+|---|---|
+| Frozen writers | 1.01 each time |
+| Frozen readers | 1.02 to 1.11 |
+| Writers that show life but send nothing | 0.30 to 0.31 |

@@ -53,3 +53,67 @@ version still awaited repair after three minutes with the drain held, as in the 
 
 A rank that dies just before a failover may be unknown to the next coordinator, so only the deadline ends its version,
 and each failover restarts that clock. Five times in 320 faults the other ranks waited 66 to 209 s on a 60 s deadline.
+
+## Figures that the manual had
+
+No run below lost an acknowledged version or gave a wrong byte.
+
+### One machine
+
+32 busy AMD EPYC cores.
+
+| Kinds, from ec2cc16 to c56dbfa | Faults | Versions acknowledged | Reads |
+|---|---|---|---|
+| The usual | 230 | 7,950 | 90,860 |
+| Mostly outages and purges, with at least 65 storms on four nodes | 263 | 17,045 | 200,030 |
+| Changes, faults during them, racks and disks | 42 | 2,069 | 18,374 |
+
+`bench/repair.sh` gives each node a link of 200 Mbit/s in a network namespace. It writes one version, and a node then loses its disk.
+These are three runs of `TLS=on NODES=N BYTES=B bench/repair.sh DIR outage=1` on 32 lightly loaded EPYC cores, as of commit 27b1497.
+
+| Nodes | Version | Until it is repaired | The version's size in that time, of the surviving links |
+|---|---|---|---|
+| 8 | 1,280 MiB | 10.4 to 10.7 s | 71 to 73% |
+| 16 | 2,560 MiB | 10.2 to 10.6 s | 67 to 70% |
+
+Beside an archive that rejects uploads, repair on 8 nodes took 17 to 23 s in three runs of 0.4.0 on busy cores. No live node counted as down.
+
+Under a disk quota, a `put` of 8 MiB that needs an eviction takes up to 1.5 s if every deletion takes 150 ms, and 5.7 s at 700 ms, as of commit 81fc75b.
+
+### Eight machines, with power cuts
+
+Six virtual machines of 2 cores ran a node each, with 384 MiB and the default settings, so with TLS. One more
+ran the object service, and one the load with `--timeout 90`. Histories were checked with `--skew 0.05`, and with `--outages` if all
+nodes were cut. A cut kills the processes and drops unsynced writes. It keeps direct writes, so the odd-numbered nodes were refused direct I/O.
+
+| Faults | Commit | Versions acknowledged | Reads | Violations |
+|---|---|---|---|---|
+| A cluster of 0.2.0 loses power, and again as it starts to upgrade; a disk is lost | ee889a9 | 439 | 3,075 | 0 |
+| 7 power cuts, with one lost and one old disk; 5 partitions, 2 of them one way; 2 pauses. 10 hit the coordinator | ee889a9 | 3,798 | 26,854 | 0 |
+| All lose power 7 times: 3 times with an old or empty disk, 2 of those with a dead member too; once with the archive | 4889624 | 2,455 | 18,894 | 0 |
+| The archive's old files are purged; 8 power cuts, 4 of them of all nodes; 7 partitions into halves | 4889624 | 1,086 | 9,397 | 0 |
+| All lose power twice. Once that is settled, the archive loses power too, all disks are lost, and `cairn recover` runs | 09e6fa5 | 422 | 3,580 | 0 |
+| With 640 MiB a node and versions of up to 619 MB: 13 power cuts, 7 of them of all nodes, with two lost disks and an old one; 5 partitions; 5 pauses; a failing archive; a recovery | c56dbfa | 1,105 | 16,929 | 0 |
+
+As a control, nodes that never synced their catalog lost all of 239 versions to one cut.
+
+On eight nodes, with each link capped at 200 Mbit/s and an archive that rejects uploads, `cairn bench --ranks 8 --bytes 1280MiB` wrote one version in 10 s. A node then lost its disk.
+Each case ran once, at 3e83edd, before release 0.4.0.
+
+| The disk is lost after | Until it is repaired | Live nodes that counted as down |
+|---|---|---|
+| 1 s | 44 s | 1, for 1.4 s |
+| 30 s | 61 s | 3, for up to 0.5 s |
+
+These machines' traffic goes through tunnels on their own cores, and their speeds vary by up to a factor of 2.
+
+### Changing the nodes of an installed cluster
+
+Six virtual machines of 2 cores were installed from the bundle as [Installing](../docs/admin/install.md) says, without root and with TLS. Two more
+ran `load` and `cairn bench` throughout, under scoped credentials, and the archive was capped for most of the time. Histories were
+checked with `--skew 0.05`. Only what the load dooms was aborted. [The journal](administrator-trial.md) has the steps.
+
+| Changes | Commit | Versions acknowledged | Reads | Violations | `bench` stall: median, worst |
+|---|---|---|---|---|---|
+| The coordinator's machine is destroyed and replaced; one is added; all 7 restart in turn; a live one retires; another is destroyed and returns empty | a7d38d4 | 7,859 | 44,079 | 0 | 0.35 s, 1.01 s for 96 MiB |
+| The first three of those | 1936398 with 295016b | 3,436 | 19,148 | 0 | 0.17 s, 0.89 s for 32 MiB |

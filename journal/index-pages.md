@@ -44,3 +44,32 @@ key against its parent.
 
 A loser tree that keeps each input's current key in its nodes merges 15 to 28 million entries a second from 16 runs, and 3.0 to 6.2 million
 from 8,000, depending on the machine's load. That met the aim, so no heap was built to compare.
+
+## Figures that the manual had
+
+A leaf is closed at 48 KiB and any other page at 96 KiB, before compression. With 40 bytes an entry, a leaf holds 1,200 keys and a
+page above it about 2,000 links. A lookup then reads 2 pages for up to 2 million keys and 3 for a billion; joining ranges can add one.
+
+From `codec_bench index 5000000`, on one core of a busy 32-core AMD EPYC virtual machine; the range of two runs, as of commit b9bd6e1.
+
+| Operation | Million entries a second |
+|---|---|
+| Merge 16 runs | 15 to 28 |
+| Merge 512 runs | 8.6 to 14 |
+| Merge 8,000 runs | 3.9 to 6.2 |
+| Build pages, without compressing them | 17 to 32 |
+| Scan parsed pages | 34 to 64 |
+| Look up random keys in parsed pages | 0.20 to 0.27 |
+
+That index has 40.6 bytes a key, and 3.6 once compressed.
+
+## Sorted runs
+
+A list of entries in key order, as writers send them and nodes merge them. Keys may repeat. An empty run has no bytes. Any
+other has the format version, 1, in one byte, and then for each entry:
+
+| Field | Form |
+|---|---|
+| Shared length | Varint |
+| Suffix | Varint length, bytes |
+| Value | Varint length, bytes |

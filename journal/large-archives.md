@@ -103,3 +103,31 @@ some segments twice. A longer wait for owners was dropped on paper: reads with a
 
 The same runs showed that a span of narrow stripes has more than the 128 segments that a reader hinted ahead. A slow reader hinted the rest one by one, and made up to 498 `GET`s.
 It now hints a span to its end.
+
+## The counts, as of 0.5.0
+
+Packs have 32 MiB until a version has about 128 for each node, and then grow with it, up to 512 MiB. A rank judges that by its own bytes times the ranks.
+A failed upload starts again from the pack's first byte.
+
+This is the life of a version of 40 TB from 8,000 ranks on 64 nodes: 88,000 packs. It is extrapolated from the counts in
+`tests/system/test_archive_costs.py`, `PackSizes` and `SpanQueues`. The calls are all but `read` and `write`.
+
+| Work | S3 | Requests | A directory | Calls |
+|---|---|---|---|---|
+| The drain | A `PUT` and a `HEAD` for each pack | 176,000 | 18 for each pack | 1.7 million |
+| Four looks: before the log's entry, the eviction, the prune and the deleting | A listing of its folders by each node that looks | 6,000 | 3 for each pack | 1.05 million |
+| Deleting | A `POST` for up to 250 packs | 6,000 | Up to 6 for each pack | 0.5 million |
+| The cluster's samples, over 15 minutes | 100 a second | 90,000 | 3 for each | 0.3 million |
+| A restart from the archive | A `GET` for up to 128 MiB | 450,000 | 3 for each | 1.35 million |
+| In all | | 730,000 | | 4.9 million |
+
+| Other work | Requests |
+|---|---|
+| A drain after a failure or a failover | A `HEAD` first spares the upload if the pack is there, with its CRC32C or the metadata `signed` |
+| A version that borrows a pack | A `HEAD` |
+| A restart from packs of under 256 MiB, or by few readers | A `GET` for each segment, or with no cluster for each MiB |
+| A look at up to 256 packs | A `HEAD` for each |
+| An entry of the log | Eight, and two for each version that it persists, in six round trips |
+
+AWS allows a partition 3,500 writes and 5,500 reads a second. The whole cluster deletes at most 3,000 packs a second. After a 503 or 429, each node spaces out
+its reads or its writes until few are refused, down to 20 a second.

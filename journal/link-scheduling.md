@@ -74,3 +74,28 @@ The lull costs the drain its length once for each checkpoint: a second in fiftee
 Gathering a pack uses the same incoming link as a checkpoint. With a sixteenth of it, a drain that has a backlog
 lengthens the stall by about 6%, and cannot keep an archive of a tenth of the write speed busy if checkpoints follow
 each other without a pause.
+
+## The rules in full, as of 0.5.0
+
+Bulk calls and replies with a body of 16 KiB or more are paced by the node, in each direction. A client sends a paced call's header and
+head, and its body only after `go`. It answers each paced reply with `got`, and has at most two unconfirmed.
+
+A node has a *window* for its link, and one for each *client*, which is a credential on one host. The first protects the node's link, and the
+second the link that a host's ranks share. A turn is granted while both have fewer bytes on their way than their size. Clients take turns, and one
+client's come in order. Everything else, cell reads and heartbeats included, takes no turn.
+
+All windows follow one rule:
+
+- A window grows while the quickest round trips take less than its allowed queue longer than on an empty link, and otherwise shrinks. Time that a client
+  spent waiting for a core does not count. An empty link's round trip is the least that any connection of that client has seen, and is learnt anew every 5 minutes.
+- The allowed queue is 50 ms. It is halved, down to 8 ms, when over a quarter of the transfers lose packets, and takes about half a minute to recover.
+- A window does not shrink below what its link has lately carried in 25 ms.
+
+Drain and repair get one byte in sixteen while anything else is moving, and the whole link after a lull, which keeps it clear for the commit. A lull lasts
+at most 1 s, and a sixth of the time by which the link was more busy than idle.
+
+A late transfer stops counting against the link: a reply after 200 ms, a body after 1 s, and either at once if it moves under 64 KiB in 200 ms. For 2 s, the
+turns of a client that has stopped in this way go in a line of their own, which gets what the others leave, and at least one turn at a time.
+
+The transfer still counts against its client until it has been silent for four times that client's usual delay, which is between 0.2 and 3 s. 600 ms later
+the node nudges every connection that waits for a turn, each at most once a second. One that has not answered after 100 ms is passed over until it does.

@@ -62,3 +62,36 @@ So the folder is synced instead. The pack's bytes and the folders above it are s
 
 Release 0.2.0 left `.Uploads` open to all, and 0.3.0 took that for a wish to share. The manual only ever told of opening it to a group, so a mode that lets everybody in
 now means private. The old files are not closed unasked, since other users' readers may depend on them. Status names the `chmod`.
+
+## The rules in full, as of 0.5.0
+
+A version counts as `persisted` only while the archive alone can give it, with all that it borrows. The cluster looks for a version's
+packs, and compares their sizes, at these times:
+
+| When | What it looks for |
+|---|---|
+| Just before a version's entry goes into the log | Every pack, in the archive of the node that writes the entry. If one is lacking, the version drains again |
+| `prune`, a rule, and each deletion of packs | Every pack of the run's newest fit persisted version. For large versions, one look serves a minute of deleting, and each node that deletes checks a sample and the log's end, or every pack after a failure. While the archive does not answer, nothing is pruned |
+| A version on a base drains | Every pack that it borrows, beside its own uploads |
+| `evict`; `persist` of a version that is already persisted | Every pack. While the archive does not answer, nothing is evicted by command, and `persist` waits |
+| `save --base`, if the base has up to 32 GiB | The same, for up to 2 s. A larger base goes by the other checks |
+| `verify` or a read has met damage | Every pack, with its checksums. No other check finds wrong bytes in a pack of the right size |
+| A node is about to evict a version | Every pack of its own. For a base that is pruned or has a loss, those of its nearest kept heirs, and of the run's next version and restart point |
+| Every 10 s, or 10 ms for each request of the last round if that is longer | The restart points of the latest run and of 16 others in turn, the oldest version, and 16 others in turn. Of a version of over 1,000 packs it takes about 1,000 at random, and one of each version that it borrows from |
+
+What it finds goes into the version's record and the log, so it outlasts a failover and a recovery. `cairn ls` gives the reason.
+
+| The lacking data | State | The buffer | `persist` |
+|---|---|---|---|
+| May be in the buffer | `committed` | Keeps it, and drains it again once the log has taken the loss. The version is then `persisted` | Waits for that |
+| Is in the buffer, but not the rest of its packs, as after `stage` of an heir | `committed` | Keeps it until a later fit version is persisted, or this one is marked unfit or pruned | Exits 1 |
+| Is in neither tier | `lost` | Keeps what is left of it and its bases only while it has an unpersisted heir | Exits 1 |
+
+In each case `evict` is refused, and `save --base` sends everything. In the last two, `put --base` and the libraries refuse the version as a base.
+In the first, a version on it commits only if all that it borrows is left.
+A version that was written on it before the loss was known is never shown as persisted, and holds up no later one. What the buffer keeps is not
+free for writers, who wait if it leaves them no room. `cairn status` counts it as unpersisted, its shards are repaired, and `retire` waits for it.
+Staged copies have no parity, so a version that is kept as those awaits repair, and `cairn wait` waits, until it is persisted again or no longer kept.
+While a node is down, no version passes to the last two rows, since that node may have what is lacking.
+
+While the archive can give none of a run's versions, no pack of that run is deleted.

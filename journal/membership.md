@@ -109,3 +109,37 @@ The highest report is soft state, and goes with the coordinator's own disk. At f
 all the others hold. We reasoned that this misses only a small version, which survives one miss. But a node that has just been added holds none either. The next
 campaign (seed 4402) added one and then wiped two coordinators in turn, and a version of 7 MB was aborted. The reports are now copied, ten times a second, to the three nodes that keep the list of
 admitted ranks, and the guess is gone. A loss is also remembered, since the node's later shards of that version would soon make up the bytes.
+
+## The rules in full, as of 0.5.0
+
+The node may be alive or dead, and several numbers may be given. It takes no new shards from then on. The command
+returns when it may be switched off and its disks wiped:
+
+1. Another node is the coordinator, and has its catalog seat.
+2. The open versions that may have shards on it have committed or aborted. In a full buffer, that takes the drain.
+   Status then says `to get room`, also if the room is for a lower version of the run, which must commit first.
+3. Every unpersisted version has all its shards on other nodes.
+
+**Under the same address**, as after a new disk or a new machine of the same name, there is no command. If the old node
+still runs, `cairn wait && stop b4`. Then `start b4`, and `cairn wait` returns when its shards are rebuilt. Those of an open
+version are rebuilt as it commits, so `cairn wait` waits for that, and in a full buffer for the drain. Such a loss shows in the bytes
+that the node reports, or in its return with nothing of a version whose shards were just arriving. A disk that keeps the reported shards and loses
+only later ones is noticed at the commit. After a restart of all nodes nothing
+shows what they held, so `cairn wait` waits for every version that was open then.
+
+If the other disks cannot hold the node's unpersisted shards, status says `node N lacks room`. If writers [go around it](../docs/admin/disks.md#nodes-of-unequal-sizes), repair moves
+them to nodes that have no shard of those segments; up to 16 nodes, that takes one with nothing unpersisted. Otherwise writers and repair
+wait for the drain. `cairn wait` does too. Restart that node with its new disk at once: it is the one that has failed already.
+
+The catalog lists the members, and the map brings the list to nodes and clients. Each node keeps the map on disk
+(`map_store`), and asks others for a later one while it has no coordinator. A number and its address never change, so an old
+configuration is the start of today's list.
+
+A node is *active*, then *leaving*, then *retired* (`membership_changes`). Writers avoid a leaving node, its slots go to others as a
+dead node's do, and repair counts no shard on it as safe. A slot that nobody can take is emptied when the node retires, and is
+free for the next that joins. Beyond 16 nodes there is a group for each node, and slots move until all hold about equally many
+(`groups`).
+
+A segment takes at most one slot from each failure domain (`stripes`). A slot passes only to a node of the same domain, or of
+one that the group lacks, so its segments stay spread. An emptied slot may go to any domain, so nothing is placed by a map older than its
+version: a home repeats the map in every notice until the writer reports having it, and a node that builds a range of the index first waits for the leader's.

@@ -179,3 +179,43 @@ The fast codec's own stall is 0.09 s over its floor, for the first segment and t
 
 **On an idle machine** of an older kind (2.4 GHz), f79659a and 65a005d ran three times in turn. Their speeds varied by a third from run to run, and showed no difference: float32 encoded at 84 to 143 MB/s and decoded at 135 to 282,
 and arrays of doubles at 136 to 233 and 293 to 547. With 500 MB a rank, a first version stalled for 0.572 to 0.579 of the raw bytes' time. The second, which meets the first's drain, took 0.585 to 0.605.
+
+## The rules in full, as of 0.5.0
+
+The writer samples each frame. Random bytes are stored raw, numbers are predicted, and zstd is tried where bytes are
+skewed or repeat. The smallest body wins. For untyped bytes it guesses the element width (4 or 8), the alignment, the
+row and the plane; for typed blocks it guesses what the shape leaves open. Frames under 1 KiB get only zstd.
+
+| Level | Frames | zstd is tried when | With the effort `auto`, it is used |
+|---|---|---|---|
+| Fast | Narrow, packed in groups; singly for rows of records | It promises to save a further fifth of the frame | Otherwise |
+| Careful | Narrow, packed singly | It promises any gain | While compressing has taken less than half as long as the waits for the nodes |
+| Modelled | Wide, if that is smaller than careful | | While earlier segments are still on their way, and the rank waits for the nodes a quarter of the time |
+
+A rank in the background, or with under two thirds of a core, uses the first level. But one in the background uses the last if half of the buffer was waiting for the drain when the version opened.
+The effort `fast` always takes the first level, and `best` the last. Set it with `effort` when connecting, in any language.
+In a block whose frames do not shrink, only every eighth is searched for repeats.
+
+Blocks and boxes of floats that have a shape and at least 16 KiB can be modelled. The variables may be in one block or box, along
+its first axis or a last one of at most 16. Or they may be blocks, or boxes of several arrays, that have one shape and are put one after another: so put box by box, not variable by variable. The writer searches them for copies, multiples, sums, products, quotients, norms,
+kinetic energies, ratios that are constant in each material, and staggered fields without divergence.
+
+It relates as many variables as fit an eighth of the client's memory, so 8 MiB by default: raise `memory_bytes` for larger boxes.
+A wide frame has at most a 32nd of that memory for each thread, and with the effort `auto` 512 KiB besides its derived variables, up to 1 MiB. Related variables that exceed it are
+cut into slabs, at most 32 together. Each frame then holds one slab of all of them, and the block has an extent for each variable's part of each frame.
+Reading one of the related variables fetches and decodes them all, so read them in one call, or box by box. A stream decodes each frame once, if a third of its memory holds them.
+
+No frame sees another. So data that repeats at long distances comes out larger than with `zstd -1` on the whole file: 31 times for one pattern of 40 kB
+over and over, and 1.2 times for values drawn from a table of 50.
+
+Ratios on boxes of doubles from four solvers, each box one block, by `codec_bench FILE...`:
+
+| Data | zstd -1 | Fast | Careful | Modelled, 512 KiB (`auto`) | Modelled, 2 MiB (`best`) |
+|---|---|---|---|---|---|
+| Athena++, turbulence | 1.06 | 1.23 | 1.27 | 1.327 | 1.331 |
+| Dedalus, convection | 1.05 | 1.26 | 1.32 | 1.466 | 1.470 |
+| AMReX, Rayleigh-Taylor | 1.13 | 1.48 | 1.59 | 2.22 | 2.22 |
+| Meep, a waveguide | 1.09 | 1.24 | 1.30 | 2.91 | 2.97 |
+
+On one core of a busy 32-core AMD EPYC virtual machine, a writer models these at 235 to 375 MB/s, its try of the careful level included, and a reader decodes them at 415 to 705.
+An older EPYC of 2.4 GHz gave 147 to 230 and 325 to 547. Float32 has about half those speeds.

@@ -70,3 +70,47 @@ These were reasoned and then tested, not measured.
 - Paused senders are found only once they hold a share of the budget. If more of them wait than the budget
   has room for, each budgetful delays the others by another 5 s. A shorter wait would also close live
   connections that are in TCP's retransmission back-off. [Fairness](fairness.md) later removed this.
+
+## The rules in full, as of 0.5.0
+
+Messages are handled in order. Answers come in any order. Nothing is resent. After a cancel or timeout the client withdraws a call whose reply is a body, and ignores any late answer.
+It still confirms a paced one. The server ignores a withdrawal of no call, and takes a connection's end for one of all its calls.
+
+A connection for small calls has the IP type of service 0x10, both ways. A server that finds it in the first packet gives the connection a thread that moves no bulk bytes.
+Where a network clears the mark, such calls only wait longer.
+
+A malformed or oversized message earns a goodbye and ends that connection only. Its calls fail as
+`Unavailable` with the goodbye's text.
+
+A server sends a pulse every 100 ms while it is receiving, holding back or working on a call, and one after
+any other message but `got` that it has not answered. While many connections wait, each pulse announces a pause: twice as long as this one has waited,
+but from 2 to 5 ms for each of them, and at most 10 s. A client does not count that pause as silence. The longest such call is a rank's `Meet`, which its node passes on
+and the coordinator holds for the `hold` in its `Ask`, at most 30 s. An idle connection carries nothing and runs no timer in Cairn.
+Time for which a process was itself paused counts towards a call's timeout, but not towards Cairn's waits below.
+
+| End | Condition | Result |
+|---|---|---|
+| Client | The name is not resolved and connected in 2 s | Calls fail; the next message connects again |
+| Client | No byte for 5 s, with a call outstanding or after sending anything | The same. The connection to a writer's home is kept however late it is |
+| Server | A handshake is unfinished after 30 s | Closed |
+| Server | Unfinished handshakes hold an eighth of the descriptors, or 16,384 | The oldest is closed |
+| Server | One credential on one host holds three quarters of the descriptors | Its further connections are closed |
+| Server | A body or a large head has stopped for 1 s while others wait for the budget | Closed |
+| Server | A client has stopped or ignored a nudge for 1 s while reads wait for memory | Its unsent paced replies fail |
+| Server | TLS handshakes fill their budget, or one host's fill three quarters | Further ones wait. Those older than 4 ms for each that fits (4 s by default) are closed |
+| Server | A TLS hello is over 4 KiB, or is split between records | Closed |
+| Server | 1,024 calls are unanswered, and it is no node | Further calls fail |
+| Server | A client's head of over 16 KiB does not fit the budget for those | That connection is not read until it does |
+| Server | Clients' small heads and unsent replies fill their budget | Calls fail on connections that hold over 16 KiB of them |
+| Server | A listing has waited 3 s for memory | It fails, and the client asks again |
+| Server | 2,000 notices in 100 ms, and it is no node | That connection is not read for the rest of that time |
+| Server | No byte of a half-received message for 5 s, or for 30 s while its process is heard on other connections | Closed; its share of the body budget is freed |
+| Server | The client takes no queued byte, and acknowledges none of a paced reply, for 5 s | Closed |
+| Server | A paced reply is unconfirmed, and has not moved 64 KiB, for 30 s | Closed |
+| Server | A body does not fit the budget for received bodies | That connection is not read until it does |
+| Server | 32 MiB is queued for a client | That connection is not read until less is |
+| Either | 4 MiB of notices is queued | Further notices are dropped |
+| Either | The other host answers no TCP keepalive, after 30 s | Closed |
+| Server | Sent bytes stay unacknowledged for 30 s | Closed |
+
+The constants are in `src/net/tuning.hpp`.

@@ -140,3 +140,20 @@ are denied already stays, goes to the end of the line, and is named in status. T
 **The lapse could starve a writer,** as a tester (a model) showed. With the catalog busy and each of its syncs delayed by 2.2 s, every answer came later than the pause that ends a look. The
 writer waited until that load stopped, after 40 s, where it had waited 16 s before the lapse. The wait for an answer is now no pause: a look that no node has yet been told of stays for 5 s while one waits, and
 a node keeps an answer that its puts waited for. The writer then waited 24 s. Each figure is one run on a loaded machine.
+
+## The rules in full, as of 0.5.0
+
+**Nothing is evicted until a look has found its packs.** A look serves only the evictions that it was made for: it lapses when they pause for a second, and after ten times as long as it took, between 0.25 and 30 s. A large version's lasts at least a second for each 300 GiB. Up to 16 nodes share the look at a version of over 1,000 packs, and each must see the log's end. Where a
+listing is slow or denied, it asks for each pack by name. A look that is silent on one node starts on two more. If all are silent or fail
+for 5 s, other versions go first.
+
+**Room is made ahead of need.** After each commit, nodes evict the oldest versions until the next one of each active run would fit: its
+newest version's size, and an eighth more. That checkpoint then waits for no look, and gets through an outage of the archive.
+[`versions_ahead`](../docs/reference/configuration.md) keeps more free, or with 0, none.
+
+- A run is active for an hour after a commit, for twice its last interval if that is longer, and while it has an open version.
+- A run's restart point, and staged copies that were used in the last 30 s, go only when a writer needs their room. A restart point's nearest 64 bases go ahead of need only when nothing else can.
+
+**A writer that needs more than is free waits for the look.** That stops its deadline and counts in `room_wait_s`, and `cairn status` names
+the version that the archive does not show. The writer exits 5 when its `room_wait` is used up, or with `--when-full refuse` after 8 s in
+which nodes took nothing. Repair waits likewise. `cairn advise` foresees this wait once the drain has stalled.

@@ -8,7 +8,7 @@ each promise were broken. It has been made eight times, and changed no product c
 
 ## What is promised, and what checks it
 
-Read at commit a8f44bf, and again at 56fa8cb, 6692568, d4c707e and 3e83edd. Rules are those of [the checker](../docs/internals/testing.md#the-checker). Names that start with `test_` are in
+Read at commit a8f44bf, and again at 56fa8cb, 6692568, d4c707e and 3e83edd. Rules are those of [the checker](../tools/faults/README.md#the-checker). Names that start with `test_` are in
 `tests/system`, shortened with `...`; names with a dot are GoogleTest cases. "Oracle" is the simulator's.
 
 | Promise | Rule | Test |
@@ -244,7 +244,7 @@ Two of the four came with no repair running, so the drain alone can cause them. 
 
 ### On one machine
 
-Each ran once, at load averages of 190 to 250. [Testing](../docs/internals/testing.md#one-machine) has the figures.
+Each ran once, at load averages of 190 to 250. [Testing](fault-harness.md#one-machine) has the figures.
 
 | Run | Outcome |
 |---|---|
@@ -349,7 +349,7 @@ In place of power cuts, two runs on 8 nodes in network namespaces killed all nod
 together with the archive. Both were read, settled, counted and checked with `--outages`, with no violation. They were small, at load averages up to 680: seed 6400 acknowledged 93 versions and had 505 reads,
 and 6401, with 12 MB versions, 78 and 399. A kill keeps the page cache, so they say nothing about syncs.
 
-The sixth check's slow repair was timed with `bench/repair.sh`, three runs at a time. [Testing](../docs/internals/testing.md#one-machine) has eight of the nine. The ninth was a control in which no share gives way.
+The sixth check's slow repair was timed with `bench/repair.sh`, three runs at a time. [Testing](fault-harness.md#one-machine) has eight of the nine. The ninth was a control in which no share gives way.
 With the disk lost after 30 s it took 88 s, beside runs of 42 and 51 s. The rest of the drain took 19 to 24 s, and `cairn verify` passed each time. Only the wiped node ever counted as down, but so it was
 in the control. The false failures of the real machines are therefore not shown to be cured.
 
@@ -688,7 +688,7 @@ revoked credential, which no node tells of new ones. The load was mended each ti
 
 ### Every run
 
-Each ran once, unless it is listed again. [Testing](../docs/internals/testing.md#results) has the method.
+Each ran once, unless it is listed again. [Testing](fault-harness.md#figures-that-the-manual-had) has the method.
 
 | Commit | Seeds | Kinds | Faults | Outcome |
 |---|---|---|---|---|
@@ -870,7 +870,7 @@ It had these before the sixth check. On one machine:
 
 `plant` caught all eight bugs at fbed9e3.
 
-On eight machines, set up as [testing](../docs/internals/testing.md#eight-machines-with-power-cuts) says, but with 192 MiB a node:
+On eight machines, set up as [testing](fault-harness.md#eight-machines-with-power-cuts) says, but with 192 MiB a node:
 
 | Faults | Commit | Versions acknowledged | Reads | Violations |
 |---|---|---|---|---|

@@ -101,3 +101,45 @@ which keeps `recover --yes` working on local clusters. A node that is wrongly na
 Cutting lists at 1 MiB was not the whole cure for the write that never ended: the same test failed again, and this time we printed the reason. The coordinator had not resigned, but was deposed.
 Its heartbeats waited on the connection behind one record of 8 MiB, as they would on any slow link. Large messages now take a second connection, and the largest record is 2 MiB,
 three times the largest that Cairn writes. Both changed at once, and the test's record follows the limit, so their shares in the cure are not known. The test then passed under ThreadSanitizer, pinned to one core at a load of 200.
+
+## The rules in full, as of 0.5.0
+
+| Event | Result |
+|---|---|
+| The coordinator dies or pauses | Another member takes over after half a second |
+| One other member is down | Writes go on. After `replace_after` a spare node gets its seat |
+| Two of five are down | Writes go on. After 2 s spares get their seats, or else the seats go to four |
+| A node restarts, with any disk | It catches up from the coordinator |
+| From 10 nodes, with no racks named: a fifth of the nodes, by number, has two seats and another none | One seat moves |
+| A member is leaving, or its rack or host has two seats more than a spare's | Its seat moves |
+| All restart | They elect when all members but one answer, and if two or more nodes are silent, the archive too. New versions and restarts [wait for the archive](../docs/reference/promises.md#when-every-disk-is-put-back) |
+| Too few disks are left | `cairn status` says so, and `cairn recover` makes a new catalog on three nodes or more, from the latest records that they have |
+
+1. **Poll.** A candidate asks every node for its life and promise, and from then on talks only to those lives. A node that has just heard
+   from another coordinator refuses.
+2. **Promise.** The ballot is one above the highest promise. A node grants it only if its promise is still the one that was polled.
+3. **Win.** The candidate adopts its own records. It needs promises, with no higher stamp, from three steady members. Failing that, it waits for
+   every node that answers, none may have a higher stamp, and it needs all members but one, of which at most one has neither records nor a note. A higher note always stops it.
+   It raises the term, and writes once before it serves.
+4. **Write.** Members store a write only on the exact stamp before it. One that is behind gets the missing writes, or else a whole copy,
+   which replaces its records in one step. Three members acknowledge a write.
+5. **Confirm.** Before a read is answered, three members say afresh that their promise is still this ballot.
+6. **Note.** Heartbeats carry the acknowledged stamp. A node that lacks that state stores it as its note, about once a second.
+7. **Rejoin.** To take in a node that is outside its ballot, the coordinator runs steps 1 to 3 again, and keeps its term. A higher stamp deposes it.
+   If three members are silent or not steady, it resigns instead. A term that is won so [waits for the archive](../docs/reference/promises.md#when-every-disk-is-put-back).
+8. **Change seats.** Newcomers get a copy. The coordinator writes "old and new", and then "new". In between, every count must be met in both sets.
+
+An election thus shares two nodes, or a steady one, with every write, and at most one of them can have forgotten it. A former member whose disk
+went back tells by its note that its old seats are gone.
+
+## Figures that the manual had
+
+Six nodes in one process, on the loopback of a 32-core AMD EPYC virtual machine, with TLS and 200-byte records, as of commit 71216f1. The ranges are the medians of three runs.
+
+```sh
+catalog_test --gtest_also_run_disabled_tests --gtest_filter='Figures.DISABLED_Print'
+```
+
+| A write | A confirmation | Failover | With 200,000 records: failover | An empty member back | Restart of all |
+|---|---|---|---|---|---|
+| 0.85 to 1.0 ms | 0.29 to 0.35 ms | 0.51 s | 0.82 to 0.86 s | 1.1 to 1.3 s | 0.44 s |

@@ -66,3 +66,53 @@ The model takes an election's promises as one step, has fixed seats, and has no 
 
 - That checking the stopped nodes after the reservation was enough. The first poll must come before it, or members that return in sight of all nodes change no promise that the recovery has seen.
 - That the command could try another node, as it did. On one host the second try finds the members stopped again, and replaces what they acknowledged between the tries.
+
+## The rules in full, as of 0.5.0
+
+Each catalog of a cluster is an *incarnation*. Ballots order by incarnation first, and records of a lower one count as empty; they stay in
+`catalog/retired-N.db` until you delete them. Node 0 founds the first on the first five nodes, once they all answer, no node has records, and the archive is unused. Its first election also takes all of them.
+
+`cairn recover` founds a later one. **It is an election in which the archive has the deciding vote.** It and the old catalog compete for one
+object, its *verdict*, which is created once and says "won" or "void". Until it has won, it changes no records.
+
+1. **Poll.** If no coordinator answers, every node must answer or be named with `--stopped`. One that refuses a connection or the secret has not answered.
+   The recovering node then asks each for its life and promise. Three must answer.
+2. **Reserve.** It reserves the new incarnation's number in the archive, unless another node's archive has entries that this one lacks. The named nodes count as *stopped*.
+3. **Wait.** It gives the catalog 20 s of its own running time to answer, or 10 s if that is known to be lost or halted. It waits at least 10 s and 24 of the archive's round trips. If it answers, nothing is replaced.
+   Then every node must again answer or be named.
+4. **Promise.** Every node that answers adds the number to its promise, on disk, and from then on stores and confirms nothing for the old catalog.
+   Once all have answered, each confirms its promise. While they hear the recovery's heartbeats, they neither stand nor answer another's poll.
+5. **Count.** Three must have confirmed, and at most two nodes may be neither among them nor stopped. A node that promised in the life and at the promise of step 1 is a *witness*.
+   There must be three witnesses, and at most two nodes that are neither witnesses nor stopped. Failing that, the promises must be enough for an ordinary election,
+   so that nothing is lost: a catalog that halts may keep electing. The same counts are made on a poll before any node is asked to promise.
+6. **Adopt.** It reads the records with the highest stamp among those nodes. A first state ranks as the state that it was made from.
+7. **Decide.** Unless its command's connection has closed, it creates the verdict "won". If the verdict is "void", it ends. If it ends for another reason, it makes itself void.
+8. **Install.** It copies the new first state to the new seats. A node takes it only in the life and at the promise of step 4, and never passes it on.
+   An ordinary election follows. Its winner enters the archive's log, and adds the log and the nodes' notes of commits to the records before it serves.
+
+Every election, and every rejoin, keeps two rules in return:
+
+- A node that has promised a recovery above the candidate's incarnation counts as silent, until the archive has said that this recovery is void. Its next promise ends that.
+- Without three steady members, either all nodes but one must promise, or the archive must be asked after the poll.
+
+A candidate that asks the archive, and has the votes otherwise, makes every undecided recovery void. If a later incarnation has won, or has entered the log, the candidate does not stand, and a coordinator resigns.
+So a catalog that returns during a recovery either takes the promise of a witness, or meets the recovery at its verdict. Only one of them goes on.
+Like the log, the verdict needs an archive that can create an object only if it is absent. Cairn refuses one that cannot.
+
+| A recovery dies or pauses | Result |
+|---|---|
+| Before its verdict | The old catalog serves as soon as its members are back. If nodes have promised, that takes the archive |
+| After it, before enough seats have the first state | No catalog serves. `cairn status` says so, and `cairn recover` starts again from the latest records |
+| Later | The new catalog serves when its members are back. The old one never does |
+
+One command makes one try at replacing the catalog. The names of `--stopped` must be true when the number is reserved, and the try fails if that takes over 30 s.
+Three members that were running then, unheard, [need not ask the archive](../docs/reference/promises.md#beyond-one-failure).
+Each member of a catalog that serves looks at its archive every 3 s, and makes undecided recoveries void. That is a help against a false name, and against a recovery
+by other hosts that know nothing of this cluster.
+
+**What is kept.** The new catalog has the adopted fences, owners, rules, credentials, marks and committed versions. Open and aborted attempts are forgotten, and so is a prune that the log lacks.
+Of two records of one attempt the higher revision counts. If a later incarnation has written a run since the adopted records or a note were written, their unpublished commits and marks in that run do not count,
+and `recover` names those commits. The log adds its fences, and the owners of their runs. Unless the records are the last catalog's, come from a member of every quorum and are not seen to be behind,
+every owner and every job with a version is fenced too.
+If a note or the log shows that they are behind, they may lack a revocation or a change of a rule. Then, unless the log [vouches for them](../docs/reference/promises.md#beyond-one-failure), the credentials are revoked, and the rules
+end.

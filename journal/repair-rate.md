@@ -105,3 +105,17 @@ would need 93% of every survivor's, before headers. Two reads at a time for each
 
 On 64 real nodes, six versions of 43 GB still awaited repair 18 s after the last commit. Two dead nodes are in 44% of the stripes, so 114 GB had to be read, at the 7 to 14 GB/s of those nodes,
 and only after `replace_after`. That is a calculation; the run was not repeated.
+
+## The rules in full, as of 0.5.0
+
+Whenever a node leaves, returns or finds damage in unpersisted data, each unpersisted version is surveyed and its missing shards
+are rebuilt. Its segments are dealt by bytes, in up to eight rounds, to the nodes that hold shards, so that an empty node's link carries only its own. Each works on as many as a
+thirty-second of its memory holds. An open version has no index, so each node repairs what its own shards' headers name (`open_repair`): when slots move, when a node reports fewer of its
+bytes than before, or when no node remembers those reports. A repair that the commit waits for takes over from that, at the writers' priority. Persisted versions are not repaired, unless they are kept; their reads fall back on the archive. A node that stays dead for
+`replace_after` gives its slots to nodes that their groups lack, and gets slots back when it returns. A slot remembers its
+earlier holders, which serve until repair has moved their shards. Slots pass on after a second if an open version misses nodes of two domains in a group; with no spare, to nodes that already have one, until their own return. A cluster of up to 16 nodes has no such spare, so a version
+keeps one parity shard until the node is back or replaced. An avoided node that repair has found too small gives up its slots too, and gets none back
+while it is avoided. Where there is no spare, it trades its slot for that of a node that has nothing unpersisted.
+
+A share that fails is tried again on another node. If uploads are being sent in vain while a repair is in its first pass, a large version's share
+first waits for that repair, for at most 60 s. `bench/repair.sh` times this case.

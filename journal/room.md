@@ -79,3 +79,35 @@ What is left, where repair waits for the drain:
 Status said "cannot drain" of a portion until its retry had succeeded, which for a large one is long after the archive is back.
 Clearing it when the retry starts would hide a real outage most of the time. It now says that the version is being retried, and
 calls the error its last failure. It never made the cluster unhealthy.
+
+## The rules in full, as of 0.5.0
+
+Writers may fill eleven twelfths of the live nodes' capacity with unpersisted data. A rank asks for the room
+of each segment as it seals it. While much is free, it also has some slack that it may use without asking;
+the coordinator takes that back as the buffer fills. [Modest runs](../docs/admin/sharing.md#fair-room) are served first (`fair_shares`), the others in opening order, each within its quotas (`quota_room`), and a run's versions
+in ID order. Persisted data does not count: each node deletes it, oldest first and a file at a time, but only once the coordinator has had
+it [looked for in the archive](../docs/admin/archive-faults.md#eviction) (`eviction_guard`, `eviction_leases`). It does so after each commit, until the next versions of active runs
+would fit (`room_ahead`), and when a write needs the space. It keeps only [the newest small versions](../docs/reference/limits.md).
+
+While anything can drain, every node
+counts as being as full as the fullest, which leaves room for repair. Nodes report at different moments, so where only that rule
+holds back a version that asked not to wait, it gets a second before it is refused. Should ranks overshoot, as when a node dies
+under them, a node keeps the last 24th of what its working disks can hold for indexes and repair, and has them wait for the
+drain. When a version may lack shards, each node reads from its index what repair owes it (`repair_backlog`). Those
+bytes count as used, both on the node and at the coordinator. A node whose file system is out of space is *avoided*: the map keeps new
+segments off it, and its room does not count. So are the smallest nodes, if the others hold more without them (`node_use`).
+
+So that some version can finish, the run with the largest one that is still taking room *leads*: it waits behind no other, and the unfinished
+versions of all others get at most half of the buffer together (`room_allocator`). Only one that asked not to wait may go beyond that.
+
+A finished version on a base also takes the room of the base's index before its own is built. When the first version in line waits and nothing can drain, the
+last one that holds room is aborted: once no version of up to half of the buffer has gone on taking room for 10 s, or after the first one's deadline if a node that is away would make the room. Where
+nodes are full although the room was granted, that takes up to 10 s, and the first one goes too if it is alone.
+
+A version is `buffered` if each segment that it needs has k shards, or a staged copy, on nodes that answer (`census`). Shards
+stop counting once a node has evicted some of that version's to make room. An unpersisted version counts as buffered while a node
+is silent.
+
+Each node reports, for each version, its bytes and the sum of the hashes of its shards' IDs. Too few bytes mean no, and the sum
+that the version's record has means yes. Otherwise the client reads the segment table and asks the holders for each shard
+(`survey`), 16 versions at a time. That happens when a node is down or has lost shards, and for a version that 0.1.0 wrote, which has no sum.

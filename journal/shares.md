@@ -68,3 +68,13 @@ The cost now comes from the striping with and without the node, and all fit. The
 | A client sets `PutShard.repairs` | A changed library can, for a version that it may write, and so fill the nodes' reserve. It could before, by a lower priority or the index's rank. Only counting each version's bytes on the nodes would end that |
 | `PutShard.yields` | It only adds a refusal, which leaves a shard missing in the survey's result. The commit judges that result |
 | The fault harness lets uploads through for open versions | The product lets those wait for room on a node that is within a segment of eleven twelfths. On the harness's nodes of 16 MiB, its three quarters are stricter. On nodes beyond 48 MiB they would be laxer |
+
+## The rules in full, as of 0.5.0
+
+A stripe keeps three quarters of its data shards, so this needs six nodes. The faster nodes fill first. So shares are equal again once open versions have wasted a 24th of the room, or little of it is left:
+with a fifth of the nodes at half speed, beyond 40% of the buffer in open versions, or 80% in all. With few racks that comes sooner, as only a node's own rack can take its part.
+
+| `bench/uneven_nodes.py`: 256 ranks, 32 nodes on links of 4 MB/s, six at half | Equal shares | By speed |
+|---|---|---|
+| Later stalls, where all links together need 4.2 s | 8.1 s | 4.7 to 4.9 s |
+| The restart | 8.5 s | 4.3 s |

@@ -60,3 +60,35 @@ A begin is not refused on the size of the last version, since the next may be sm
 
 Seed 7250 of the simulator, at f79659a, was no fault of counting room. One version had been written while nodes failed, with narrow stripes and a segment placed again, and took 4.67 disk bytes for each of its own.
 Advice took the worst of the last three versions for the run's cost, against a true 1.5. It now takes their worst compression, but their best striping, and no more than three copies.
+
+## The rules in full, as of 0.5.0
+
+| A version that would pass | Is |
+|---|---|
+| The archive quota, which is already used up | Refused at `begin` |
+| The archive quota, by its own bytes | Aborted once its ranks have sent that much, and at the latest instead of its commit |
+| The buffer quota, alone | Aborted when it asks for that much |
+| The buffer quota, with unpersisted versions | Held back until they have drained, as in a full buffer. With `--when-full refuse` it is aborted |
+| The buffer quota, with other open versions | Held back: jobs take turns. If all wait for it, as those of one job or of over half the quota may, the last is aborted |
+
+Half of the buffer is divided equally among the users, and then among each one's active runs. A user is a credential and a login name. What one does not need goes to the others. A run whose share covers
+its unpersisted versions and its next one is *modest*. It is served first, and room for two versions like its newest is kept for it.
+Beside one large run, that holds for up to a quarter of the buffer.
+
+- A run is active while a program holds it, and after a commit for twice its last interval: at least 10 s, and at most 2 hours.
+- A lone run has the whole buffer. A version that needs the kept room gets it when no large run has anything left to drain.
+- Nothing can have been kept for a run's first version. In a full buffer such versions may take a 64th more together; a larger one waits once for the drain.
+
+Up to four runs of like size drain side by side, with equally many of each node's uploads. None waits for a version of over twice its own size, and a user's first waits only for four other users.
+Within a run, the oldest version has the whole share.
+
+A version of a few packs cannot use many uploads, so larger ones pause for it: for twice the time that its bytes need at the drain's rate, or until it is
+sent, and for at most half of the time.
+
+`bench/two_users.py` runs a small job beside one that saves 100 MiB back to back, on six local nodes with 600 MiB and an archive of 10 MB/s.
+These are medians, on one busy 32-core machine:
+
+| The small job | Stall alone | Beside the large one | Persisted after, alone | Beside the large one |
+|---|---|---|---|---|
+| 20 MiB every 5 s | 0.09 s | 0.10 s | 2.1 s | 2.7 s |
+| 2 MiB every 2 s, begun in a full buffer | 0.02 s | 0.03 s | 0.2 s | 0.3 s |

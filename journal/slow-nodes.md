@@ -112,3 +112,37 @@ The reported 90 to 150 s were not reproduced; they fit a few more doublings. Rea
 - A drain of 8.8 s takes 11.8 and 12.8 beside a slow link, and the goal is 11.6. Eleven nodes need 9.3, and all wait 1.6 s for the verdict. A recalled share also loses its half-sent packs.
 - An index range that a node has already taken, and the keys at a slow home, are not moved.
 - The way to the archive has no trial, since that would write to the user's archive.
+
+## The rules in full, as of 0.5.0
+
+The node stays up, its shards still count, and the cluster is still healthy. It is used where nothing else will do. It returns by itself:
+within a quarter of the time for which it has been slow, and at most 30 s. At most a third of the nodes are passed over. An idle cluster finds none.
+
+| Slow | Then |
+|---|---|
+| Disk or link | Readers, drains and repairs rebuild its shards from the others'. Writers make their stripes without it while that wastes little room: until the buffer is an eighth full with 4 nodes, five eighths with 12, or a fifth with 12 in four racks. Then they include it but do not wait for it, and repair adds what it missed. Of two slow nodes, one is included at half of that fill. Once both are, writers wait for one of them. A version that needs over nine tenths of the buffer may still not fit |
+| Link | Its tasks are recalled, and it gets no part of an index to build |
+| Way to the archive | So are its tasks there. It gets work again after 15 s |
+| Any | Other nodes fetch its evicted segments |
+
+Each node measures the bytes and the busy time of each direction of those three (`gauge`), and the coordinator returns the medians with each heartbeat.
+One that is far behind with a queue of work, or for 2 s with little, is a suspect (`pace_watch`). A disk or link is then filled up for at most 0.4 s (`trials`). It is slow if it fails to double its rate twice: alone, and then while a peer's does
+four to six times as much, and at least 4 MB/s. The coordinator puts the verdict in the map, and a reader that has waited for 0.2 s asks another node for that.
+
+The way to the archive is slow if it trickles for 3 s beside peers at work, or is silent and fails two probes that others pass. A trickle's transfers must also have under half the rate of the slowest
+that three quarters of the nodes have, so a slow server of the archive is not blamed on a node, except now and then on one with only a few packs. Where uploads commonly wait a second for their answer or sync, no trickle is found.
+Where all links lose a tenth of their packets, a sound node is still sometimes taken for slow. And nodes that share one overloaded disk can be passed over for some seconds.
+
+Times over the healthy one, with 12 nodes on links of 8 MB/s, 300 MB, an archive of 50 MB/s, and TLS. The fault comes 35% into the step.
+These are single runs of `bench/sick_node.py`, with `--ranks 24` for the drain, on 32 busy EPYC cores.
+
+| | Restart, buffer (3.7 s) | Restart, archive (11.8 s) | Drain (8.8 s) |
+|---|---|---|---|
+| Disk at 0.8 MB/s | 1.1 | | 1.2 |
+| Hung disk | 1.0 | | 1.1 |
+| Link at a tenth | 1.3 | 1.1 | 1.4 |
+| Link at 1% | 1.1 | 1.3 | 1.4 |
+| Archive at 0.4 MB/s | | 1.1 | 1.2 |
+| Cut from the archive | | 1.1 | 1.2 |
+
+Two slow or hung disks make a stall of 4.0 s 1.1 times as long, and two slow links 1.3 to 2.0. Two nodes that die make it 2.2 to 2.5, since all that was written by then is repaired before the commit.

@@ -56,3 +56,12 @@ No node can notice, so the client must.
 
 The coordinator does the check, because its answers wait for the term's confirmation: a deposed one cannot raise a false alarm. Verdicts
 do not wait for that, so writers are not refused. They only collect marks, one for each coordinator, for their next question.
+
+## A full file system, as of 0.5.0
+
+A node's file system may refuse shards before the node has its `capacity`, because of a quota or another program's files. `cairn status`
+then names the node and the folder, and is not healthy. The node serves what it has, and writers go around it with narrower
+stripes. If fewer than three nodes, hosts or racks would be left, they wait for the drain instead. The node tries a small write each second, and
+is used again when that succeeds. It also evicts persisted shards to keep up to 8 MiB of the file system free, since the catalog may share it.
+That takes a coordinator. So each node holds up to 8 MiB in the file `reserve` in its folder, gives that up when the file system is full and no coordinator
+answers, and takes it again when there is space.

@@ -94,3 +94,19 @@ With OpenSSL's records those ranks took 7.3, 4.9 and 9.0 s, so the records alone
 
 A process also spends about 4.5 ms once: 1.8 on OpenSSL's first key, 1.7 on its TLS context, 0.3 on the first hello and 0.7 on libipsec-mb's table. Not loading
 OpenSSL's error texts, or `openssl.cnf`, saved 0.3 ms each. We need the first for messages, and curl needs the second, so both stay.
+
+## Figures that the manual had
+
+`build/bin/net_bench --gtest_filter='*Cost*'` gives the CPU time of each end on loopback. These are medians of three runs on a busy AMD Zen 5
+virtual machine, as of commit 27b1497.
+
+| | `"off"` | With TLS |
+|---|---|---|
+| Sending 1 GB | 0.35 s | 0.53 s |
+| Receiving 1 GB | 0.16 s | 0.38 s |
+| A further connection and one call, at the client | 0.24 ms | 0.53 ms |
+| The same, at the node | 0.15 ms | 0.52 ms |
+| Memory of an idle connection, both ends together | 3 KiB | 9 KiB |
+
+So allow a fifth of a core at each end for each GB/s. That holds for x86 processors with VAES and AVX-512, where the cipher is
+libipsec-mb's, or OpenSSL's from its release 3.1. On others, allow two thirds of a core. A process's first connection takes about 5 ms more.

@@ -98,3 +98,30 @@ nothing explains. These are of 8 nodes of 4 cores and 16 ranks on two hosts of 8
 
 In those three rows, the build with neither TLS nor
 credentials took 1.66 (worst 1.86), 0.65 (1.02) and 0.257 (0.45) s. So `"off"` is no slower in two, and 7% slower in the noisiest.
+
+## The rules in full, as of 0.5.0
+
+A ticket is an external pre-shared key, always used with a key exchange. A client offers the last that it got in step 4 of the
+[handshake](../docs/formats/wire.md#handshake), to any node. A node that finds the name's mark wrong shows its certificate.
+
+| Part of a ticket | Is |
+|---|---|
+| Its name | A serial of 32 random hexadecimal digits, then a mark of 16 |
+| The mark | The start of the HMAC-SHA256 of `cairn ticket name ` and the serial, keyed with the cluster's secret |
+| Its key | That HMAC of `cairn ticket key ` and the serial |
+
+After TLS's handshake, a record holds data, an alert or one whole `KeyUpdate`, and may be padded. Anything else ends the connection
+with an alert. An end replaces its key after 65,536 records, or before its next data if it was asked to. It sends `close_notify`
+at an orderly end, but does not demand one, as every message has a length.
+
+| Step | Direction | Head |
+|---|---|---|
+| 1 | client → server | Hello: a record of the protocol version, a nonce of 32 random hexadecimal digits, the credential's ID and a random number that names the process |
+| 2 | server → client | The server's hello, which also says [which node it is](whose-it-is.md#the-rules-in-full-as-of-050) |
+| 3 | client → server | The HMAC-SHA256 of the transcript `cairn client`, keyed with the credential's key |
+| 4 | server → client | The ECDSA signature of the transcript `cairn server` by the nodes' key. Under TLS, a record of a new ticket's name and key |
+
+A transcript is a record of four strings: its label, the client's hello, the server's hello and the addresses. Those are
+empty under TLS. Otherwise they are the server's `IP:PORT` and, within one host, a space and the client's. So whoever
+takes a dead node's port cannot pass a proof on. Until the other end has proved itself, only kinds 1 and 2 are accepted,
+with a head of at most 512 bytes, and no other message is sent.

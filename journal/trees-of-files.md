@@ -129,3 +129,12 @@ Large files gained nothing. Medians of five rounds of 1 GiB, at a load of 18:
 
 So just writing the bytes takes at best about as long as just reading them, and a restore that does both would have to hide one wholly behind
 the other. The floor of large files is erratic, up to 3.2 s. Its profile then shows the clearing of fresh pages, which is slow in this virtual machine.
+
+## Inherited lists, as of 0.5.0
+
+A list with another version's ID was inherited by a version that `save` did not write. Its digests are then
+ignored, and the blocks decide: one that the lists do not describe is a file, with the properties of any that it replaces, and a file without its blocks is gone.
+So erasing a key also erases piece 0 of that path, and where a list has a link or folder there, rank R puts the empty block `.cairn/piece/NAME/erasedR`, which hides it, unless it is a folder with entries. A `save` replaces the lists, and has no such blocks. `cairn put` frees the other pieces at once, and else the next `save` does.
+
+A rank that puts a listed file's path also puts the empty block `.cairn/piece/NAME/putT`, and erases any earlier one. T is the file's modification time, in nanoseconds since 1970.
+Without that block, a file whose size differs from the list's has the time at which the version was opened.

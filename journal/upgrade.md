@@ -82,3 +82,30 @@ A catalog of 820 MB in 200,000 records, on four nodes of one busy machine, with 
 | The log is replayed only to the commit index | `test_one_bad_disk_and_a_dead_node`. At first nothing caught it: the comparison took the commit from etcd's leader, so that is now the dead node |
 | Neither other members nor notes are joined | All three cases of the diverged sample |
 | The folder is not marked | `test_up_upgrades_a_killed_cluster` |
+
+## The rules in full, as of 0.5.0
+
+A member that does not answer delays the first start by 15 s, or [longer](../docs/admin/upgrade.md#if-the-old-members-had-diverged) if a version was open.
+
+1. Each node reads its own member's database and log, and stores the records as a state of the [catalog](../docs/internals/catalog.md). A later log gets a
+   later state, so the ordinary election picks the latest. Terms go on from 2³¹ within the incarnation.
+2. The first coordinator compares all old members that answer, before it serves.
+
+After one disk went back in time, etcd's members could hold different records without an alarm. The coordinator then merges them:
+
+| Record | Result |
+|---|---|
+| A version that any member, or any node's note, has as committed | Kept. If its ID was written again, it moves with its heirs to a run `RUN.diverged-TXN`, under the same ID. It is `lost` if its base is gone |
+| Marks and rules | The highest revision |
+| Fences, credentials, revocations, added and retired nodes | All that any member has |
+| The rest | As on most of the members that have the latest write |
+
+A member that alone differs from two with the same latest write may be damaged. Only its commits, fences and revocations count.
+
+The coordinator logs errors, and writes `catalog/diverged.txt` in its folder. That file names each version that it kept or had to give up.
+`cairn status` and `cairn up` point to it until you delete it. Run `cairn verify` on the versions that were kept.
+One that another member had aborted may have lost its shards. Status then says so, and `cairn recover --yes` gives it up.
+
+A member that is dead during the upgrade is never compared. The other nodes' notes stand in for its commits, but not for its other records.
+If a version was open and may have outlived a coordinator, that member alone may have its commit. The upgrade then waits for it, and `cairn status` says so.
+`cairn recover --yes --stopped NODE` goes on without it. If it returns with the only note of a commit, the catalog [halts](../docs/reference/promises.md#when-every-disk-is-put-back).

@@ -24,3 +24,21 @@ A bare mount point and a new disk look the same, and a node with a new disk must
 cannot be undone, `recover`, is refused. The folder remembers its disks by a random ID, so that paths may change. If the `folder` itself is not mounted, [the other nodes and the archive remember](bugs/three-late-folders.md).
 
 A node cannot load a disk while it runs, so it starts again within its process when a missing one appears.
+
+## The rules in full, as of 0.5.0
+
+A node's hello has its number, the CRC32C of each of the first 64 addresses in its configuration, the numbers under which its address has retired, and the CRC32C of its `cluster` name. After step 4 the
+client compares those with its own configuration, as far as both lists go. It ends the connection as refused if:
+
+- It has a `cluster` name, and the node has another or none.
+- It wanted another number, other than such a retired one.
+- The node has one of its addresses only under another number.
+- Some addresses are the same, but no more than differ. That may be another cluster, which has taken over hosts, or the client may have other names for them.
+  So the node passes once most of the client's nodes have shown a list like this node's.
+
+A client that knows every host by another name thus checks the number and the cluster's name alone.
+
+A node that refuses a handshake, for any reason, counts as down. A client is refused once it has tried every node, none has accepted it, and most have refused.
+
+A wrong, expired or revoked credential, missing TLS or another protocol version earns a goodbye with the code `Refused`, and calls fail with that code.
+Every version keeps the header, the goodbye and the hello's two fields, so the message can name both versions.

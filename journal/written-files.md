@@ -51,3 +51,9 @@ The guess that the store's 2 MiB of recent frames would serve Python was wrong: 
 8 KiB, and from 30 to 690 in reads of 64 KiB. The other two forms stayed within the noise.
 
 `get` of a written file still fetches 16 MiB and then passes it on, which costs half of its rate from a distant archive.
+
+## The rules in full, as of 0.5.0
+
+Writers order extents by *epoch*, then by rank, then as each rank made them. Epochs are not stored. Within one, ranks have no known order, so the rank that
+puts a page first checks that all who leave a byte at one place leave the same. It compares the bytes of writes that were kept in memory. Other writes agree only if
+they have the same shape and the same sum of their calls' digests.

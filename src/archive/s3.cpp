@@ -1,4 +1,4 @@
-// The archive in an S3 bucket. No status is believed alone: see docs/admin/archive.md.
+// The archive in an S3 bucket. No status is believed alone: see journal/archive.md.
 #include <pugixml.hpp>
 
 #include <ranges>

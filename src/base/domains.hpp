@@ -1,5 +1,5 @@
 // Failure domains: the nodes that may fail together, and how wide a stripe can be if it takes at most one
-// node from each. docs/admin/operations.md gives the rule.
+// node from each. docs/admin/disks.md gives the rule.
 #pragma once
 
 #include "base/membership.hpp"

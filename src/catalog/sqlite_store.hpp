@@ -1,4 +1,4 @@
-// A replica's store in SQLite. docs/formats/records.md has the layout.
+// A replica's store in SQLite. docs/formats/buffer.md has the layout.
 #pragma once
 
 #include <filesystem>

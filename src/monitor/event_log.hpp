@@ -4,7 +4,7 @@
 
 namespace cairn::monitor {
 
-/// Writes what the coordinator did to the log. docs/admin/monitoring.md lists the events and their fields.
+/// Writes what the coordinator did to the log. docs/admin/metrics.md lists the events and their fields.
 void log_event(const commit::Event& event);
 
 }  // namespace cairn::monitor

@@ -1,4 +1,4 @@
-// A node's Prometheus metrics. docs/admin/monitoring.md lists them.
+// A node's Prometheus metrics. docs/admin/metrics.md lists them.
 #pragma once
 
 #include <memory>

@@ -1,4 +1,4 @@
-// The network's waits and queue bounds. docs/formats/wire.md explains what each one protects.
+// The network's waits and queue bounds. journal/network.md and link-scheduling.md say what each protects.
 #pragma once
 
 #include "base/clock.hpp"

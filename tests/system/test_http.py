@@ -78,7 +78,7 @@ def test_prometheus_scrapes_with_the_example_configuration(
     subprocess.run(["promtool", "check", "metrics"], input=text, text=True, check=True)
     exported = set(re.findall(r"^# TYPE (\w+)", text, re.M))
     assert set(re.findall(r"\bcairn_\w+", (folder / "alerts.yml").read_text())) <= exported
-    assert set(re.findall(r"`(cairn_\w+)", (ROOT / "docs/admin/monitoring.md").read_text())) == exported
+    assert set(re.findall(r"`(cairn_\w+)", (ROOT / "docs/admin/metrics.md").read_text())) == exported
 
     cluster.start_process("prometheus", [
         "prometheus", f"--config.file={config}", f"--web.listen-address={address}",

@@ -1,1 +1,1 @@
-"""Faults on real processes, and a checker for what the clients saw. See docs/internals/testing.md."""
+"""Faults on real processes, and a checker for what the clients saw. See README.md here."""

@@ -1,4 +1,4 @@
-"""The fault harness: load on a real cluster, faults, and a checker. See docs/internals/testing.md."""
+"""The fault harness: load on a real cluster, faults, and a checker. See README.md here."""
 
 import argparse
 import socket

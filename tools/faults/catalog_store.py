@@ -1,4 +1,4 @@
-"""Reads and changes the catalog of a node that is stopped, by docs/formats/records.md."""
+"""Reads and changes the catalog of a node that is stopped, by docs/formats/buffer.md."""
 
 import contextlib
 import ctypes

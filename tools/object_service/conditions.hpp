@@ -9,7 +9,7 @@
 
 namespace cairn::object_service {
 
-/// docs/internals/object-service.md describes each.
+/// README.md here describes each.
 enum class Fault : std::uint8_t {
   outage,
   error,

@@ -1,5 +1,5 @@
 // The strongest codec, for floats on a grid. It finds the variables that follow from others, and fits a
-// predictor to each of the rest. docs/formats/frames.md gives the layout, and journal/modelled-codec.md why.
+// predictor to each of the rest. docs/formats/modelled.md has the layout, and journal/modelled-codec.md why.
 #pragma once
 
 #include <optional>

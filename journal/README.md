@@ -1,0 +1,162 @@
+# The journal
+
+Each file records one design decision or check: the problem, the options with their numbers, and the wrong guesses.
+A file describes the code of its day; [the manual](../docs/README.md) describes the present. Single bugs have [their own index](bugs/README.md).
+
+## Commits, ranks and restarts
+
+- [commit-protocol](commit-protocol.md): A report holds a rank's whole state, and no answer leaves before its change is durable.
+- [trade-offs](trade-offs.md): Two parity shards, home nodes and a drain after the commit were kept over rival prototypes.
+- [commit-steps](commit-steps.md): A commit lost round trips and syncs, and its stray 40 ms were a growing table of descriptors.
+- [early-index](early-index.md): The index is built while the last shards are on their way.
+- [placing-anew](placing-anew.md): When two nodes fail under a checkpoint, its segments are cut again for others.
+- [open-losses](open-losses.md): After a restart of all nodes, an open version is doubted until it commits.
+- [slow-ranks](slow-ranks.md): Only the lease ends a rank; shorter timers give nothing up.
+- [who-is-writing](who-is-writing.md): Under a launcher, a writer must say which rank it is.
+- [several-launchers](several-launchers.md): Of nested launchers, the one that set its variables last counts.
+- [restart-meeting](restart-meeting.md): A restart is a meeting of all ranks.
+- [restart-rule](restart-rule.md): The earlier rule kept one pick for each job, and had to guess who was late.
+- [exit-status](exit-status.md): A background commit that fails unseen fails the program.
+
+## Runs, bases and pruning
+
+- [going-back](going-back.md): The store gives out the next ID, so that a job can save its steps again.
+- [one-history](one-history.md): A save must continue the run's restart point.
+- [parents](parents.md): A version records the one that it continues, and going back abandons the rest.
+- [bases-and-pruning](bases-and-pruning.md): A version on a base has a whole index, and a sweep spares the packs that it borrows.
+- [unchanged-blocks](unchanged-blocks.md): With `reuse`, an earlier version lends the bytes that have not changed.
+- [deleting-runs](deleting-runs.md): A run is deleted by pruning it, and then renaming its records.
+
+## The catalog and recovery
+
+- [quorum-register](quorum-register.md): A register inside the nodes replaced etcd, where one old disk could lose a commit.
+- [catalog-guard](catalog-guard.md): The earlier guard around etcd, and the holes that were found in it.
+- [recovery](recovery.md): A recovery is an election that the archive decides.
+- [ancestors](ancestors.md): The log names its ancestors, which tells a backup from another history.
+- [wrong-disks](wrong-disks.md): Folders, disks and archives name their cluster, and a catalog that is behind halts.
+- [whose-it-is](whose-it-is.md): Disks name their node, and clients check which node answers.
+- [blank-folders](blank-folders.md): More than two blank folders wait, since they may be bare mount points.
+- [upgrade](upgrade.md): Nodes read etcd's files themselves, and merge members that had diverged.
+
+## The buffer and its nodes
+
+- [room](room.md): Only data that cannot be evicted counts against a writer's room.
+- [advice](advice.md): Waits for room are forecast from the drain's measured rate.
+- [sharing](sharing.md): Fair shares of room and of the drain keep a small job from waiting for a large one.
+- [membership](membership.md): Nodes change under running jobs, and no node's number is used again.
+- [repair-rate](repair-rate.md): Repair went from half of the surviving links' rate to 70%.
+- [rejected-uploads](rejected-uploads.md): A drain whose uploads are rejected gives way to repair.
+- [slow-nodes](slow-nodes.md): A node finds out that it is slow, and work goes around it.
+- [shares](shares.md): Slower nodes get smaller shares, so that all end together.
+- [stragglers](stragglers.md): Large checkpoints and restarts stop waiting for a node that is briefly late.
+- [disk-path](disk-path.md): Shards go to recycled files by direct I/O, with masked headers in place of a log.
+- [node-ingest](node-ingest.md): A node went from taking in 4.1 GB/s to 9.7, which is half of the goal.
+- [monitoring](monitoring.md): A version's record keeps its times, so that a slow checkpoint can be explained later.
+- [site-records](site-records.md): The archive's log carries rules, credentials, quotas and who did what.
+
+## The archive
+
+- [archive](archive.md): Neither "stored" nor "absent" is believed on a status code alone.
+- [stores](stores.md): Seven faults from the field, from S3 servers that ignore conditions to large sectors.
+- [segment-names](segment-names.md): A segment's name is its place in the archive, so a cell takes one request.
+- [unique-names](unique-names.md): The coordinator hands out names, because random ones could collide.
+- [archive-alone](archive-alone.md): A reader without a cluster shares all but two functions with the usual one.
+- [archive-folders](archive-folders.md): A large version is spread over 64 prefixes.
+- [large-archives](large-archives.md): Larger packs and shared checks cut the requests for a version of 40 TB.
+- [drain-order](drain-order.md): A backlog drains its oldest version first.
+- [overtaking](overtaking.md): A version that cannot be read lets later ones be persisted.
+- [distant-drain](distant-drain.md): Many streamed uploads keep a distant archive busy.
+- [distant-restart](distant-restart.md): Nodes fetch ahead of a restart, and take memory only when bytes arrive.
+- [uneven-archive](uneven-archive.md): A proxy's buffers had passed for progress, and slow servers for slow nodes.
+- [purges](purges.md): Recent versions survive a purge by age, and a running cluster mends its log.
+- [lost-packs](lost-packs.md): A version counts as persisted only while the archive can still give it.
+- [nothing-unseen](nothing-unseen.md): Nothing is evicted until it is seen in the archive, so room is made ahead.
+
+## Compression and the index
+
+- [codec](codec.md): Frames predict numbers from their neighbours, where zstd alone saves 12%.
+- [modelled-codec](modelled-codec.md): A second codec leaves out variables that follow from others.
+- [neighbouring-blocks](neighbouring-blocks.md): That codec relates blocks by the order of their puts, not by their keys.
+- [element-types](element-types.md): Complex numbers, halves and booleans have their own types, and records keep their fields.
+- [index-pages](index-pages.md): Pages keep lengths, suffixes and values apart, which compresses to 3.6 bytes a key.
+- [arrays](arrays.md): A tree of bounding boxes, built during the merge, finds regions and overlaps.
+
+## Writing and reading fast
+
+- [writer-cpu](writer-cpu.md): A writer compresses harder only with time in which it would wait.
+- [spool](spool.md): Compressed frames wait on the compute host's disk while the solver goes on.
+- [device-memory](device-memory.md): GPU memory is reached through a few large calls of one copy function.
+- [loops-of-gets](loops-of-gets.md): Loops of gets are read ahead, by two kinds of pattern.
+- [shares-of-small-blocks](shares-of-small-blocks.md): Nodes cut small blocks out of their frames, as smaller frames failed.
+- [cells-and-series](cells-and-series.md): A cell no longer fetches its whole frame, and many versions are read at once.
+- [cell-reads](cell-reads.md): A cell read during a checkpoint on one shared disk missed its goal of 10 ms.
+- [one-machine](one-machine.md): Tuning on one machine gave large buffers one arena, and a faster copy.
+
+## The network and security
+
+- [network](network.md): Page faults cost a receiver more than the copy, and pulses tell a busy peer from a dead one.
+- [link-scheduling](link-scheduling.md): Each node says who may use its link.
+- [fairness](fairness.md): After a wasted turn, all who wait must show a sign of life.
+- [window-distance](window-distance.md): False samples of an empty link had made windows far too large.
+- [crowded-links](crowded-links.md): A restart's tail came from windows that had shrunk on busy nodes.
+- [tls](tls.md): Every credential pins one derived key of the nodes.
+- [tls-speed](tls-speed.md): OpenSSL does the handshake, and Cairn's own code the records.
+- [credentials](credentials.md): Rights live in the catalog, and a credential holds only an ID and keys.
+
+## Scale
+
+- [lab-run](lab-run.md): With 8,000 writers on 64 nodes, packets cost more than metadata.
+- [many-ranks](many-ranks.md): A rank's fixed cost is the cost of waiting.
+- [restart-at-scale](restart-at-scale.md): The ranks of a crowded host restart through shared connections.
+- [metadata-scale](metadata-scale.md): Homes compress, merge and spill their writers' keys.
+- [message-sizes](message-sizes.md): Lists that could outgrow a message now go in parts.
+- [real-counts](real-counts.md): Each node reads only its own share of a large segment table.
+
+## Files and unchanged programs
+
+- [trees-of-files](trees-of-files.md): Ranks that cannot talk agree on a tree through the coordinator.
+- [changing-files](changing-files.md): A file that changes while it is saved aborts the version.
+- [all-or-nothing](all-or-nothing.md): A command that cannot do all its work fails before it changes anything.
+- [restore-meeting](restore-meeting.md): The ranks of a restore meet twice, around their checks.
+- [restore-record](restore-record.md): A restore's success is shown by renaming its temporary folder.
+- [unchanged-programs](unchanged-programs.md): `cairn exec` is a preloaded library below MPI-IO.
+- [written-files](written-files.md): A written file is stored as each rank's log, with pages of extents.
+- [exec-stall](exec-stall.md): Reusing the grid search and a cheaper digest shortened the stall of `cairn exec`.
+- [exec-in-background](exec-in-background.md): With a spool, `cairn exec` commits in the background.
+
+## Languages and packaging
+
+- [c-and-fortran](c-and-fortran.md): Fortran finds a section's strides from its elements' addresses.
+- [python](python.md): The library's waits poll a hook, so that Ctrl-C works.
+- [typed-reads](typed-reads.md): A pointer's type travels with it, so a read gives the right values or fails.
+- [analysts-tools](analysts-tools.md): xarray, yt and dask read runs through handles that pickle.
+- [host-symbols](host-symbols.md): The library has private, renamed copies of its dependencies.
+- [fork-and-openssl](fork-and-openssl.md): A fork waits until no thread is inside OpenSSL.
+- [old-systems](old-systems.md): The bundle and the wheel build against conda-forge's glibc 2.28.
+- [packaging](packaging.md): The Debian package and its unit, and the samples that pin the stored formats.
+
+## Checks and trials
+
+- [fault-harness](fault-harness.md): Evidence for the promises comes only from what real clients saw.
+- [promise-check](promise-check.md): The first eight checks of the promises, and what nothing checks.
+- [promise-check-register](promise-check-register.md): The check on the new catalog, with crashes of all nodes and power cuts.
+- [promise-check-history](promise-check-history.md): The check of recovery, lost packs and histories, by staging each doubt.
+- [simulator](simulator.md): A seeded simulator finds races that real processes cannot replay.
+- [catalog-simulation](catalog-simulation.md): The simulators run the real catalog, since a stand-in had hidden a loss.
+- [model](model.md): Spin models of the commit and of the former guard.
+- [catalog-model](catalog-model.md): A model of the register, searched with each rule removed.
+- [dependencies](dependencies.md): Each call into a dependency was read beside its documents or source.
+- [design-review](design-review.md): Following a block, a box and a file through the code found bugs at the joins.
+- [caveats](caveats.md): Each caveat of the manual was checked for a silent wrong result.
+- [newcomer](newcomer.md): A build on clean Debian found missing packages.
+- [administrator-trial](administrator-trial.md): The manual alone led to a cluster whose nodes changed under load.
+- [testing-a-shared-site](testing-a-shared-site.md): A test of steps, deletion and sharing found, among others, pruning by a fast clock.
+- [testing-the-hosts-proxy](testing-the-hosts-proxy.md): A test of shared connections found broken promises, but no wrong byte.
+- [slow-machines](slow-machines.md): Tests that failed only in CI were reproduced under load and with random sleeps.
+- [ci](ci.md): CI failed by chance because it was short of CPU.
+
+## Comparisons
+
+- [baseline](baseline.md): The first working commit, against which later ones are timed.
+- [peers](peers.md): Peers get their best configurations, and the disk has no one speed.
+- [cost-of-the-fixes](cost-of-the-fixes.md): Release 0.4.0 stalled 7% longer than 0.3.0, and gave up some availability.
