@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Times reads through `cairn mount`, beside `cairn get`. Needs $CAIRN_CONFIG and the target file_writer.
 
-bench/mount.py [MIB] [FLAG...], where the flags go to both commands. See docs/guides/mount.md.
+bench/mount.py [MIB] [FLAG...], where the flags go to both commands. See journal/written-files.md.
 """
 
 import contextlib

@@ -59,3 +59,9 @@ A tester (a model) built AMReX from source with MPI and assertions. Particles th
 grid, and on one level in place of three. But if one rank failed to read and caught the error, the others waited in the reduction for ever. That reduction now carries the failure. CI's AMReX has no MPI, so no test there covers this.
 
 Records with padding, as most C structs have, could not be exported as Zarr, whose records have no gaps. They are now packed.
+
+## Rules that the user's manual leaves out
+
+A dimension that counts from 0 to beyond 2²⁴ has no labels, and is selected by position.
+
+An export holds about 50 MiB of values at a time, and the list of one array's boxes. An empty part of a name becomes `%`. zarr 3 cannot hold records with a field that is an array.

@@ -100,3 +100,61 @@ machine; one run, as of commit 513ac33. Pages are counted for a reader that has 
 | Slabs | 0.64 | 0.03 | 5.1 | 7 |
 | Sides of 16 to 128, mixed (823,310 boxes) | 0.76 | 0.19 | 9.1 | 14 |
 | Random cuts, with sides from 1 to a million | 3.07 | 6.56 | 43.2 | 125 |
+
+## Rules that the user's manual leaves out
+
+A box is stored in C or Fortran order, whichever its source is nearer, so nothing is transposed on the way in.
+  It is compressed as a block of that shape is. Boxes of one array may differ in order.
+
+If a read wants under a third of a frame, a node decodes it and sends only the cells. Whole frames come in a restart, from an archive alone, for
+modelled data, and to a loop that keeps returning to them. From the
+archive, a segment of which a read needs three quarters is fetched whole, and so is every segment in a restart.
+
+In `history`, an open end is the bound in the last version that has the array. It exits 3 if no version has any of the cells.
+
+`cairn read` works in pieces of 64 MiB. A history reads up to 128 versions at a time, and leaves out one that is pruned meanwhile.
+
+## Figures that the guides had
+
+From one 32-core AMD EPYC virtual machine that runs all six nodes and one client thread, as of commit a79cc03. Every cell is checked.
+
+After `make all`, `bench/arrays/run.sh bulk` writes and reads a cube of doubles as boxes, and as blocks with `put` and `get_many`. Each
+read has a new client. Milliseconds: the middle and range of three runs' medians, on an otherwise idle machine.
+
+| | `--edge 384` (453 MB), boxes of 192³ | The same, 32³ | The same, 8³ | `--edge 64` (2 MB), 32³ |
+|---|---|---|---|---|
+| Write blocks | 275 (246–308) | 282 (276–289) | 761 (704–772) | 23 (23–29) |
+| Write boxes | 271 (250–312) | 283 (262–310) | 816 (732–834) | 20 (20–24) |
+| Write boxes with ghost cells | 262 (237–295) | 288 (250–368) | 800 (734–818) | 21 (20–25) |
+| Read blocks | 196 (157–208) | 170 (162–173) | 285 (282–315) | 7.1 (7.0–8.6) |
+| Read boxes | 180 (162–213) | 175 (167–187) | 379 (330–411) | 8.8 (8.8–11.1) |
+| Read boxes with ghost cells | 199 (174–218) | 199 (181–214) | 488 (447–496) | 9.0 (8.6–11.3) |
+| Read all as one region | 206 (184–245) | 196 (180–197) | 373 (341–382) | 9.2 (8.5–11.6) |
+| Read into the other order | 425 (369–449) | 249 (236–251) | 449 (409–488) | 9.5 (9.4–12.0) |
+
+So boxes of 256 KiB and more go about as fast as blocks. Boxes of 4 KiB read about a third slower, and a first read takes
+about 2 ms more.
+
+In the same runs, `run.sh cells --edge 384 --versions 100` read a random cell among 110,592 boxes in 0.41 to 0.50 ms
+(p99 2.0 to 2.6 ms). A history of 100 versions took 97 to 111 ms, and a loop over as many 972 to 1,119 ms.
+
+`run.sh frames --edge 256` reads regions of an evicted cube that does not compress. Each entry is the frames that the
+region touches, then the archive's bytes read, index included, in frames:
+
+| Region | One box of 256³ | Boxes of 64³ | Boxes of 32³ |
+|---|---|---|---|
+| A cell | 1, 1.00 | 1, 1.01 | 1, 1.01 |
+| A line along the slowest dimension | 256, 256.0 | 32, 33.0 | 8, 8.0 |
+| A slice across the slowest | 2, 2.00 | 16, 16.0 | 64, 64.0 |
+| A slice across the middle one | 256, 256.0 | 128, 129.0 | 64, 66.0 |
+| A slice across the fastest | 512, 512.0 | 128, 134.0 | 64, 64.0 |
+| A cube of 85 | 170, 170.0 | 48, 50.0 | 64, 64.0 |
+
+`bench/cells.py` reads from Python. Medians on a busy machine of 32 cores with six nodes:
+
+| Read | Cairn | h5py on cached files |
+|---|---|---|
+| A random cell in boxes of 32³ doubles | 0.6 ms, and 0.5 kB received | |
+| 100 cells in 30 versions of 128³ | 82 ms | 205 ms |
+| A plane in those, by its direction | 29 to 66 ms | 32 to 52 ms |
+| A cell in 1,000 evicted versions, with the archive 50 ms away | 1.1 s | |

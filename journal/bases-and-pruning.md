@@ -121,3 +121,49 @@ packs. No seed has shown it. The base is now spared until the loss is in the log
 Any query may be repeated late. A late "prune by this rule" would take versions written since, so the client first asks for a
 plan and then names those versions. A late "set this rule" would undo its ending, so rules have revisions. Rules are not put
 in the archive's log: a recovery could bring back one that had been ended, and a forgotten rule costs only space.
+
+## Rules that the user's manual leaves out
+
+A prune spares the version that `restore RUN restart` or `peek` is reading until that reader has been silent for 10 s, or the coordinator changes. Ages go by the median of the nodes' clocks. A version commits only while its unpersisted bases could survive a failure.
+
+A run's first rule applies to all its versions, but for those from before a `cairn recover` that lost its rules. A rule by age also spares those from before one that lost the catalog. A later rule that keeps less applies only to versions that commit after it; `prune`
+deletes the older ones. Until it is set again, a rule that release 0.4.0 stored keeps every abandoned fit version whose step is a multiple of K, and one of an earlier release also the IDs that are.
+
+The cluster frees the bytes afterwards, and goes on after a crash. It deletes nothing until the prune is in the
+archive's log.
+
+A rule outlives the buffer once the archive has it, and `retain` says if that takes over 2 s. Without a rule every version is kept.
+
+### Stray packs
+
+An upload that a failed node had under way can reach the archive after its version has been persisted by others and pruned. So once
+anything has been pruned, the cluster keeps searching the archive for such packs.
+
+| Packs of a version that is | Are deleted |
+|---|---|
+| Pruned | Unless a kept version borrows from them, or may and has lost its index |
+| Lost while it drained | Once a later version of its run is pruned |
+| Aborted | It has none: only committed versions are uploaded |
+| Unknown, since it was draining when the whole buffer was lost | If `recover` found the log whole to its end: once any version from after the recovery is pruned, and all nodes are up |
+| Unknown in another way: the log had a gap, a second recovery came first, or it was lost and its ID written again before a recovery | Never. A missing record proves nothing |
+
+A search starts 5 s after a failover, and about as soon after a prune. The rest between searches then doubles, up to an hour.
+
+It takes one request for each 1,000 versions that have packs in the archive, and one listing for each pruned version that still lends
+some. It also reads the tables of borrowed segments of those versions' nearest kept heirs. The rest is at least 0.1 s for each listing or
+table, so 100,000 lenders are searched about every 3 hours. Other pruned versions cost nothing.
+
+A search that fails is logged by its node as `sweep failed`, and is repeated. `cairn status` lists the failure as a problem until a
+whole search succeeds. The cluster still counts as healthy.
+
+## Figures that the guides had
+
+`scale_bench bases DIR` writes 512 MiB in 32 KiB blocks, then 1,000 versions that each replace 1 MiB of the one
+before. On six local nodes of a busy 32-core machine, as of commit 6c07c30:
+
+| Versions on the base | Stall | Stored | Reading it all | Reading a cell |
+|---|---|---|---|---|
+| 1 | 161 ms | 1,041 KiB | 335 ms | 0.45 ms |
+| 10 | 62 ms | 1,042 KiB | 407 ms | 0.53 ms |
+| 100 | 56 ms | 1,049 KiB | 312 ms | 0.57 ms |
+| 1,000 | 43 ms | 1,068 KiB | 254 ms | 0.59 ms |

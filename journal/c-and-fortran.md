@@ -103,3 +103,35 @@ for an assumed-size `u(4, *)` too. Its tree dumps show the two descriptors equal
 | The same for boxes alone | Between those | Chosen: only boxes have bounds that come from dividing a domain |
 
 A generic name cannot hold both kinds of procedure, so a caller's own assumed-rank argument now needs `select rank`.
+
+## Rules that the user's manual leaves out
+
+`cairn_put`, `cairn_put_borrowed` and `cairn_get` are macros that see the type of the numbers that their pointer points to. A put
+records it, and a get gives `CAIRN_INVALID` if the block has another. Memory of `void`, characters or structs is raw, and goes
+with any block. Put parentheses around a compound literal that is the data, and cast a pointer to an incomplete struct to `void*`.
+
+A struct cannot see the type of its pointer, so there you state it. `CAIRN_ELEMENT_OF(pointer)` gives it, and `CAIRN_BYTES` means raw.
+`CAIRN_TYPE_OF` is for a box or section that counts parts: the two reals of a complex number, or the bytes of a `_Float16`.
+
+A struct that starts with `struct_size` may grow: the
+library takes the members that an older program lacks as zero, and refuses a newer program's struct only if it
+sets a member that the library does not know. Structs that only the library creates may grow too, which is why
+lists of them hold pointers.
+
+A call takes a scalar or an array of any rank, intrinsic type and kind. A section is read or written where it
+is, with no temporary, and may have gaps along up to 8 dimensions. `cairn_put_box` and `cairn_read` need a rank that is known
+when you compile. gfortran gives an empty `u(11:9)` to `cairn_put` or `cairn_get` as if its size were unknown, so pass the section `u(lo:hi)` there.
+
+| Element | Is saved as |
+|---|---|
+| Integers of up to 64 bits, `real32`, `real64` | Themselves |
+| Complex numbers of those two kinds | `cairn_c64` and `cairn_c128`. They are also read from pairs of reals along a first dimension, and into such pairs |
+| Logicals | `cairn_bool` for `logical(c_bool)`, and otherwise integers of their width |
+| Strings | Bytes, along an added first dimension |
+| `real(10)`, `real128`, `integer(16)` | The same, with the type `cairn_f80_bytes`, `cairn_f128_bytes` or `cairn_i128_bytes`, which no other kind can read |
+| A derived type | Put each component, as in `particles%x`, for which the compiler makes a copy; or `transfer` it |
+
+**A block** keeps its bytes, so C and Python see `a(3, 2)` with the shape `(2, 3)`. With more than 8 dimensions it
+is a flat list. `cairn_get` fails unless the block has the type and the size of the values, and their extents if both have
+as many above 1; with `first=`, it reads from that element on. A block of bytes goes with any type, and a string with any block. `cairn_get` and
+`cairn_read` read unsigned integers as signed ones, and fail if a value does not fit.

@@ -60,3 +60,12 @@ So `Version` translates instead. It looks at the list of files only when the ind
 
 Ranks may see different holes, as block counts and unwritten extents settle. So the rank that reads a piece finds its holes and lists
 them, and nothing is agreed. Shares are still dealt by the files' full sizes. A file of 8 GiB with two bytes of data is saved in 0.06 s and restored in 0.24 s.
+
+## Rules that the user's manual leaves out
+
+A second write within one tick of a file system's clock leaves a file's times as they were. So `save` and `put` start to read
+only when that tick has passed: 10 ms after they looked at the times, or 1 s if those are whole seconds, as on Lustre, or 2 s if all are even.
+
+A write through `mmap` need not change a file's times. So `save` and `put` read a file twice and compare, unless the kernel
+vouches that no process has it open for writing. It vouches only for your own files on a local disk, and not on tmpfs, FUSE or a network file system.
+Where ranks share a folder, the second reading starts when all have ended their first.

@@ -94,3 +94,16 @@ A node that answers but is [slow](../docs/admin/slow-nodes.md) finds that out it
 
 A client picks its next node at random among those that it has not yet tried (`node_search`). Every third try goes to one that it believes to be
 down, since its map may be old.
+
+## Rules that the user's manual leaves out
+
+A version is aborted when:
+
+- a rank's process dies, or is silent for the lease, before all ranks have finished. If its home and the coordinator
+  fail with it, the lease counts from when the next coordinator takes office. One that dies inside `begin` may count as absent;
+- a rank is absent or makes no progress for the deadline. The clock stops while the store holds any rank back,
+  or the job waits for the drain in another version. Waiting in line counts as progress while the nodes store anything. A new coordinator goes on with the clock, but gives the rank 5 s to reach it. A write to the catalog stops it only if a rank's admission or room waits
+  behind that write, or once the write has taken 0.5 s;
+
+A process that gives another rank count than the
+version was opened with is refused, and the version goes on without it.

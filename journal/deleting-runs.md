@@ -29,3 +29,10 @@ On four local nodes of a busy machine, `rm` of 5,000 versions took 11.7 s and 15
 ## Age
 
 `--keep-within` goes by the coordinator's date, which no step of the host's clock moves within a term. Counting from the newest version was the other choice, but a finished run would then never shrink.
+
+## Rules that the user's manual leaves out
+
+`rm` is also refused if the run was written after its question was put.
+
+`rm` returns once no recovery would bring the data back. If it is interrupted after the run has vanished, the cluster finishes, and refuses jobs until then.
+The name then makes a new run, whose IDs start again. Its log still says who deleted the old one, and fenced tokens stay fenced.

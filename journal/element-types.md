@@ -44,3 +44,8 @@ Boxes of records are refused: an array's head has no room for fields, and a fiel
 | 3,000 fields aborted the version at its commit, and 30,000 crashed the writer | A put refuses more than 30 KiB of them, and the version goes on |
 | A slice of booleans with a gap raised `TypeError` | It is masked |
 | The frame fuzzer drew only the first eleven types, so it made no split frame | It draws all |
+
+## Rules that the user's manual leaves out
+
+`bool`, `_Float16` and complex numbers have the types `boolean`, `f16`, `c64` and `c128`, which `element_of<T>()` gives; `type_of<T>()` knows only plain numbers. A block of complex numbers goes with memory of their reals, and the reverse. `long double`, `__float128` and 128-bit integers have types such as
+`f80_bytes`, whose shapes count bytes, and which Python reads as `uint8`.

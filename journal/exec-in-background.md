@@ -35,3 +35,16 @@ A tester (a model) held the commit, and had the program go on and die.
 | Opens a new file again with `O_SYNC`, writes with `RWF_SYNC`, or syncs in a rank that wrote nothing | The checkpoint before | A sync goes by the file, not by what the rank has changed |
 
 A first open with `O_SYNC` and `_Exit` did wait, and `exit(0)` after a failed commit did fail the job. `sync`, `syncfs`, `aio_fsync` and `execve` are not hooked, so they do not wait.
+
+## Rules that the user's manual leaves out
+
+| The program | Then |
+|---|---|
+| Begins the next checkpoint, or reads the last | It waits for the commit |
+| Calls `MPI_Finalize`, `MPI_Abort`, `exit`, `_exit` or `quick_exit`, or is refused | It waits for the commit |
+| Uses `fsync`, `O_SYNC` or `MPI_File_sync` on a checkpoint's file | It waits for that checkpoint's commit |
+| Deletes an older checkpoint | Only its stubs go. The version stays until it is pruned |
+| Starts beside real files that match | It waits for its first commit, as it may then delete those |
+| Crashes or is killed before the commit | **The restart gets the checkpoint before,** though the program may have said that it wrote this one |
+
+A commit that fails stops the job at the next meeting or wait.

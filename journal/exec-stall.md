@@ -85,3 +85,22 @@ in blocks, 6.4 in rows and 12.4 by `ofstream`.
 
 A meeting takes a small allreduce of 4 ranks from 2.1 to 4.5 µs. At a load of 20, LAMMPS took 1.61 s (1.55 to 1.86 in 6 runs) under `cairn exec`, and 1.54 (1.50 to 1.89) without.
 That is too noisy to show the goal of 1%, or its miss.
+
+## Figures that the guides had
+
+`bench/exec.sh` compares the stall and the compression with those of the library's own calls and of a slow file system, and times a solver between checkpoints.
+These are three runs on one virtual machine of 32 EPYC cores, with six nodes, disks in memory and TLS.
+
+| | Each run's median |
+|---|---|
+| The stall over that of the library's own calls: large blocks through MPI-IO | 1.07, 1.08, 1.08 |
+| Rows through a file view | 1.01, 1.09, 1.11 |
+| A stream | 1.04, 1.09, 1.08 |
+| All three with links of 25 MB/s, where they shrink 1.94 to 1.97 times and typed blocks 2.02 | 1.03 to 1.14 |
+| The stall on a file system of 180 to 200 MB/s, over that with `cairn exec` | 5.3 to 11.9 |
+| LAMMPS between checkpoints, over the same without Cairn | 1.000, 1.000, 1.011 |
+| A small `MPI_Allreduce` | 5.8 to 6.4 µs, in place of 2.6 to 3.0 |
+
+Where the links are the limit, the writer takes each large write for an array of floats and guesses its shape, so files get the modelled codec too.
+Checkpoints of AMReX, Athena++ and LAMMPS then shrink to within 3% of the same arrays as typed blocks. Lone arrays under 96 KiB, and boxes that a program's own buffer
+runs together, gain little or nothing. Fields that are nearly constant can take two thirds more room than typed ones.

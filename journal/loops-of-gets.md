@@ -61,3 +61,7 @@ With the next blocks evicted and the archive out, the worst `get` now takes 3.8 
 | 3,000 of 32 KiB | 658 | 607 | 412 | 400 |
 
 Each is the median of five runs. Only the smallest blocks lose, probably as a node now decodes a whole frame for each. With Zipf's law no size's median call is slower.
+
+## Rules that the user's manual leaves out
+
+A plain loop of `get` is read ahead if it follows the writers' order, forwards or backwards, or a listing, or if a number in its keys changes evenly. That takes up to three eighths of `memory_bytes`.

@@ -108,3 +108,11 @@ would then compile everything again.
 
 The roots shared the host's kernel and ran no systemd, so the unit and the masking of etcd's service were not exercised here.
 The commands that need `ssh`, several hosts or Slurm were not run. `bench/advice.py` and the catalog's figures were not measured again.
+
+## Rules that the user's manual leaves out
+
+`up` holds the ports that it chooses until it exits, so clusters of any users can start at the same time. Nothing holds the ports
+of a node that is stopped: the same user's next clusters avoid them, but another user's may not.
+
+Of `put --command`: If `put` fails first, the command gets SIGTERM. It reads `put`'s standard input if that is a file.
+If it is a pipe, a terminal or another device with data, a command that reads it aborts the version: make the producer part of the command, or add `</dev/null`. Nothing that the shell's start-up files print is stored, in a bash script either; with `BASH_ENV` set, that needs a writable `/tmp`.

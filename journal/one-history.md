@@ -64,3 +64,11 @@ may read. Folding leaves punctuation alone, as `dt-1` and `dt1` are two runs of 
 
 Two ranks with different steps could be given one ID, which aborted both; the rank that was ahead stayed ahead, and so lost every later version too. Now the second is told to ask again. A rank begins its
 steps in order, so a step that one has passed can never be whole, and is aborted at once. Waiting for its deadline had also used up the next version's.
+
+## Rules that the user's manual leaves out
+
+Naming a version as a base is not reading it, and neither is a `get` or `read` of a version below the restart point.
+
+The store remembers every job that has restored a run's restart point, and other reads for up to 1,024 jobs.
+
+A step with neither `--job` nor `--history` exits 2. `trust` without a token compares only the steps.

@@ -680,7 +680,7 @@ All eight planted bugs were caught at 3cfc1f8. One edit no longer fitted, and on
 of its return, so the guess was an upload that landed after the sweep. That run's archive was gone, but the mechanism was then shown on
 purpose: drop one node's large packets to the archive, kill it, persist, prune, and let the packets through. Two packs appeared, and
 stayed. Delaying the requests inside the object service had not shown it. The sender is dead, so no check in the drain can help; it takes a second
-sweep, later. It cost only space, and the cluster now [searches for such packs](../docs/guides/versions.md#stray-packs).
+sweep, later. It cost only space, and the cluster now [searches for such packs](bases-and-pruning.md#stray-packs).
 
 Three failures were the new load's own. A retention rule pruned behind the final read, where no call could say so. Seed 3701 retired every node
 that the credentials' files listed, after which they are not promised to work. With the files kept fresh, it did the same to the process with the

@@ -72,3 +72,22 @@ spans. The tests count the bytes that reach the process's sockets, and hold them
 
 Indices of a global array are coordinates, so `-1` cannot mean the last cell. Its slices are masked arrays, since a
 plain one would pass uncovered cells off as data.
+
+## Rules that the user's manual leaves out
+
+Names and keys are `str` or `bytes`. They come back as `str`, in which
+bytes that are not UTF-8 are lone surrogates, as in `os.listdir`.
+
+A data frame's integer columns may become floats only if all their values are present, and below 2^53. A single number comes back as an array of one.
+
+An `out` must have the result's type and shape. It may have any strides, and is filled frame by frame. Only a slice with
+gaps may go through scratch memory, of at most 16 MiB.
+
+| Event | Result |
+|---|---|
+| Any call | Releases the GIL. Threads may share every object, a transaction included |
+| A signal during a wait | Python's handler runs within about a quarter of a second, and may use the store. It gets `Invalid` if it repeats the `begin_next`, the put or the first listing that it has interrupted. If it raises, as Ctrl-C's does, the call ends and nothing more is written to its `out` |
+| Ctrl-C in a `put` | The version is aborted, as part of the block may be on its way |
+| Ctrl-C in `commit` | An abort is asked for. It may come too late; `run.outcome` tells |
+| The interpreter exits | It waits for asynchronous commits, and warns of one that failed with nobody calling `wait`. The exit status is then not 0, in a worker of `multiprocessing` too. Other open transactions abort |
+| `fork`, as in `multiprocessing` | The parent's objects raise `Invalid` in the child and never affect the parent. Pass them as arguments, which pickles them, or connect again |

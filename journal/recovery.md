@@ -116,3 +116,64 @@ and `recover` names those commits. The log adds its fences, and the owners of th
 every owner and every job with a version is fenced too.
 If a note or the log shows that they are behind, they may lack a revocation or a change of a rule. Then, unless the log [vouches for them](../docs/reference/promises.md#beyond-one-failure), the credentials are revoked, and the rules
 end.
+
+## What a recovery promises, in full
+
+A node that is down may return with its disk, and nodes that are cut off, paused or on another secret could still be the catalog. So `recover` gives up no version
+for want of a silent node's shards, and replaces no catalog, until every node answers or is named with `--stopped NODE`. Keep the named nodes off for the command's first minute.
+If a node stops answering meanwhile, `recover` waits 20 s, and then starts again or fails. A failure says what it had changed by then.
+Given true names, a recovery that dies, pauses or has a rival never loses what a catalog has acknowledged since it began.
+If the members return in time, they serve and nothing is replaced. If they return too late, they do not serve, and `cairn status` says whether to run `recover` again.
+
+If the catalog is gone too, `recover` makes a new one, on three nodes or more. It starts from the latest records that those nodes have,
+and adds the archive's log and the nodes' notes. With three whole members of five, or two of four, no acknowledged fence, rule, credential, mark or commit is missing. With fewer, or with an old disk among them:
+
+- Whatever only the others had is forgotten, but for the fences, rules, quotas, credentials and entries of `cairn log` that the archive's log has. `recover` cannot list that, and says so.
+- With fewer, or if the records are seen to be behind, every job that is known to have owned a run is fenced. A job that is still running needs a new token.
+- If the records are gone or behind, a credential or rule ends unless the log has it, and has lost no entry since. `recover` names the runs of those rules. A change that the archive never had, as in an older backup, is undone.
+- A commit that was under way when their catalog stopped may count, even if other members have since aborted it.
+
+Aborted attempts, and prunes that had not reached the archive, are always forgotten. A cluster that serves from the same archive
+makes `recover` exit 7, so try a recovery out on a copy. One that was down or could not reach the archive stops when it next tries to persist a version or checks the log.
+Its own `recover` then keeps its unpersisted versions in every run that the other has not written. If two
+recoveries run at the same time, each gets its own incarnation, and the later one counts.
+
+### When every disk is put back
+
+A catalog can go back to an older state if several disks do, as from snapshots, or if the `-wal` files of its databases are deleted. It *halts* when it finds that out:
+
+| It lacks | Found |
+|---|---|
+| Something that the archive has | Before a starting cluster names a newest version or takes a new one |
+| A commit or a mark of which a node has a note | Before the first answer, if the node is up within a second of the coordinator. Otherwise as soon as it returns |
+
+A halted catalog answers "unavailable", lets no lease or deadline end, and has nothing deleted, however long it waits. `cairn status` names the version, and `cairn recover` ends the halt.
+
+When three or more of the catalog's members have restarted together and the archive does not answer, or cannot give the end of its log or its `mounts`, `newest`, restarts, listings, marks, prunes and new versions wait for it, each up to its timeout, and nothing is "not found".
+`cairn status` says so, and versions can still be read by ID. `cairn recover --without-archive` lets the cluster go on with what its disks have.
+A failover, or a restart of nodes in turn, does not need the archive: it is enough that one node has been served in the last 30 s.
+
+Until a node with a later note is heard, the cluster serves the older state. A node notes a commit or a mark just after it is acknowledged, until the archive has it. Versions and marks that are in no note
+and not in the archive are gone without a trace, and so are later rules, and fences that the archive lacks.
+A fence enters the archive's log with the next entry: after 5 s at most, or 60 s while a version is on its way.
+A revocation enters the archive's log just after it is acknowledged. Old disks honour that credential only while the archive is away, or lacks the entry.
+
+A client that stays alive does notice. If the cluster lacks a commit, mark or prune, in any run, that it had when it last answered a
+`Store`, that `Store` gets `Lost` from `newest`, `restart`, `open`, listings, waits and every other question but `status`. `cairn watch` exits 1.
+It can still write, but a version that was open ends with "outcome unknown". What others commit or mark later does not hide the loss.
+The errors end when the newer disks are back, or `cairn recover` has made a new catalog. A client that connects
+afterwards has nothing to compare with, and sees the older state.
+
+### What nothing can tell
+
+In these cases the store sees just what it would see if all were well.
+
+| Limit | Why | What to do |
+|---|---|---|
+| If every disk is put back to before a commit that the archive lacks, a new client gets the older version with no error | Disks and archive equal those of a cluster that stopped before the commit. It is the loss of the whole buffer. A record in the archive before each acknowledgement would tell, but every commit would wait for it, and stop in an outage | Persist what must outlive the buffer |
+| After a recovery from a copy of the archive, the old hosts serve too if they start on the original | The recovery touches nothing that they can see. They see the same after a trial on a copy, when they must serve | Make the original unreachable |
+| Processes that `ssh` or a loop starts without `--rank` and `--ranks` each count as a whole job, so the first one's part commits as the version, and the others are refused | That process has the arguments and the variables of a job of one rank. To demand `--ranks 1` would break every plain `put` and `save` | Give `--rank`, `--ranks` and `--job` |
+| On a network file system, `save` misses what another client has not flushed | The bytes are only in that client's memory, like those in a program's own buffer | Close or sync files before `save` |
+| A cluster on the same hosts with a copy of both the secret and the `cluster` line answers the first one's clients | Those two are all that a client knows its cluster by | Give each cluster the files that `cairn init` writes |
+| After the loss of all catalogs, a token that never reached the archive counts as a new job, even if it had been fenced | No record of it is left | End old jobs before `cairn recover` |
+| An upgrade from 0.2.0 or earlier whose members had diverged cannot keep a commit whose base is gone | The bytes that it borrows went with the base, before the upgrade | `diverged.txt` names it |

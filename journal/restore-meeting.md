@@ -97,3 +97,28 @@ A job that restored the folder with its output file printed into a deleted file 
 
 The meetings cost nothing that shows. The rest is the look at `/proc`, which is made only if
 something is replaced. The user was root, and saw some 6,000 descriptors.
+
+## Rules that the user's manual leaves out
+
+1. They meet, and get one version. `restart` is the newest fit one, and `newest` is refused if it is unfit.
+2. Each checks its folder, and they meet again. The job's unfinished versions are then aborted. The run is claimed only with `--take-over`, so a restore under another token is safe beside a running job. If `restart` has become another version by then, a take-over checks that one first; it exits 7 if the job outruns it until `--deadline`.
+3. They write. A rank exits 0 only when the folder that it sees is complete, and rank 0 prints the ID, or with `--json` all that `ls` knows of the version.
+
+| If | The ranks exit | Files |
+|---|---|---|
+| A rank does not come within `--deadline` | 7 | None changes, and no run is taken over |
+| One is refused, or fails its check | That one with its own code, and the others 7 with its reason | Likewise |
+| They differ on the version or on `--per` | 2 | Likewise |
+| A rank is held up after they have met, and finds that its files have changed meanwhile | All that share its folder, with 7 | None changes in that folder |
+| One fails while it writes | All that share its folder, with its code | That folder is incomplete. Other folders are restored |
+| One dies, or none makes progress for `--deadline` | All that share its folder, with 6 | Likewise |
+
+After any of these, run it again in all ranks. The same token and attempt will do.
+
+With `--archive` there is no coordinator, so the ranks that share a folder meet in it. DIR counts as incomplete while they do, and may be left newly created or with a new time. Other folders are not waited for, and
+with `--per host` or `rank` the version must be an ID. `--per host` then needs a launcher that says how many ranks a host has.
+
+Ranks learn that a restore has ended or is called off from `DIR/.cairn-restored-*`, which the last removes. It stays if a rank dies, or with `--per host` if the launcher does not count a host's ranks.
+`save` leaves it out, and a later restore removes it.
+
+Another user's incomplete folder is refused with exit code 7.

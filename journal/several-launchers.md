@@ -70,3 +70,47 @@ with no live process was rejected: the ranks of `restore --take-over` may come o
 `srun` kills the other tasks when one exits 3, and then reports their signal. `srun -K0` would do, but the script now asks `cairn newest --fit` by
 itself, which depends on no setting of any launcher. The old script passed five runs of five on one host, where all tasks end within
 milliseconds. So the test delays the tasks of the other nodes.
+
+## Rules that the user's manual leaves out
+
+| Launcher | Rank | Count | Token |
+|---|---|---|---|
+| `torchrun` and the like | `RANK` | `WORLD_SIZE` | Give `--job` |
+| Open MPI | `OMPI_COMM_WORLD_RANK` | `OMPI_COMM_WORLD_SIZE` | From the launch's ID, and its key or, in release 5, Slurm's job |
+| `prterun` | `PMIX_RANK` | Give `--ranks` | From the launch's ID |
+| MPICH, Intel MPI | `PMI_RANK` | `PMI_SIZE` | From `PMI_JOBID`, `PMI_KVSNAME`, `I_MPI_HYDRA_UUID` or the enclosing step; with none, give `--job` |
+| MPICH with `-pmi-port` | `PMI_ID` | Give `--ranks` | The same |
+| MVAPICH | `MV2_COMM_WORLD_RANK`, or `MVP_` | `MV2_COMM_WORLD_SIZE`, or `MVP_` | The same |
+| Flux | `FLUX_TASK_RANK` | `FLUX_JOB_SIZE` | From `FLUX_ENCLOSING_ID` and the job; else give `--job` |
+| `jsrun` | `JSM_NAMESPACE_RANK` | `JSM_NAMESPACE_SIZE` | Give `--job` |
+| Cray PALS, ALPS | `PALS_RANKID`, `ALPS_APP_PE` | Give `--ranks` | From the application's ID |
+| `srun` | `SLURM_PROCID` | `SLURM_STEP_NUM_TASKS` | From the job, its start and restart count, the step, and `srun`'s port |
+| IBM POE, HTCondor, AWS Batch | `MP_CHILD`, `_CONDOR_PROCNO`, `AWS_BATCH_JOB_NODE_INDEX` | Their own | Give `--job` |
+| `blaunch`, `pbsdsh`, other PMIx launchers | `LSF_PM_TASKID` less 1, `PBS_VNODENUM` or `PBS_NODENUM`, `PMIX_RANK` | Give `--ranks` | Give `--job` |
+| Any other | Give `--rank` | Give `--ranks` | Give `--job` |
+
+| Launch | The ranks are |
+|---|---|
+| `mpirun` in a batch script, also where it starts its daemons through `srun` | Those of `mpirun` |
+| `torchrun` or DeepSpeed in each task of `srun` | The workers of all tasks |
+| `srun -n 4 mpirun -n 2`, or workers whose `WORLD_SIZE` is below the number of tasks | Refused |
+| `srun -n 4` in a job that a rank of `mpirun -n 4` submitted | Those of `srun` |
+| That job's script itself, or `srun -n 2` in it | Refused |
+| The script of a job that a task of `srun` submitted | One rank |
+
+Cairn learns which variables were set last from the process's ancestors in `/proc`. Where those do not show it, as in a
+container with process IDs of its own, launchers must agree or nest in the ordinary way: a scheduler's tasks, then MPI's
+ranks, then a framework's workers. The inner one must then have more processes than the outer, and a rank that is no lower.
+Variables left from a larger launch can look like that. A save then aborts, as its ranks do not all arrive once. Nothing would show it
+in `restore --per host` or `rank`, so that exits 2 there: unset the scheduler's rank, or give `--rank` and `--ranks`.
+
+A variable of an unknown launcher is refused beside a known one if it, or the count beside it, shows more processes. So is one
+that was set after the launcher's and equals neither the rank nor the rank on its host.
+
+### Tokens
+
+No launcher's ID is unique for ever: a Slurm that is set up again counts its jobs from 1. So a token never selects a version: each
+meeting chooses anew.
+
+Where `/proc` hides other users' processes, a step of several parts (`srun A : B`) needs `--job`. There, too, the script of a
+job that a task submitted may need `--ranks 1`.

@@ -165,3 +165,25 @@ The host withheld 240 to 420 s of CPU from each run, so only large differences c
 | A cell read during that, p99 | 0.090, 0.056, 0.065 | 0.099, 0.058, 0.062 |
 
 The ratio stayed at 1.48, so with links that keep up, the writers did not choose the modelled codec. The third row's gain is [room ahead](nothing-unseen.md).
+
+## Rules that the user's manual leaves out
+
+A put cannot know which commit will follow. A `Store` with a spool or with more than the default memory spools its first version, and any `Store` spools once it has used
+`commit_async`. It stops after a first blocking commit, or later after two in a row. Of the commands that save, only `cairn exec` spools.
+
+A rank has at most one version of a run on the disk, so `begin` waits until that is sent. While the program has a version open that it has not committed,
+`begin` never waits, and the new version goes without the disk if need be.
+
+## Figures that the guides had
+
+*Lost* is the time blocked plus the background's CPU time, as if no core were spare. Here it is a share of the 7.4 to 7.9 s that the links need with the fast codec, for ranks with 500 MB of
+mesh data and 55 MB/s each (`bench/spool.sh`, two runs on a busy virtual 32-core EPYC). A first version also pays for the first touch of its memory, which is dear on that machine.
+
+| Room | A job's first version | The next |
+|---|---|---|
+| Memory for the compressed state | 0.16 to 0.18 | 0.08 |
+| 64 MiB and a disk | 0.11 to 0.13 | 0.09 to 0.11 |
+
+`bench/solver.sh` gives each rank of the p4est example 40 MB more to save, and one core. With 12 ranks and the nodes on one idle machine, where blocking commits added 12% to the run, those in memory
+added 4% (2 to 6 in six runs) and those on the disk 7% (4 to 10). While the background sent, the 90th percentile of `MPI_Allreduce` rose from 13 µs to about 130 and 300.
+With 16 ranks and two spare cores in `CAIRN_CPUS`, memory added 1.5 and 1.9%, and 10% in a run whose host withheld much CPU time.

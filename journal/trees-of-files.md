@@ -138,3 +138,41 @@ So erasing a key also erases piece 0 of that path, and where a list has a link o
 
 A rank that puts a listed file's path also puts the empty block `.cairn/piece/NAME/putT`, and erases any earlier one. T is the file's modification time, in nanoseconds since 1970.
 Without that block, a file whose size differs from the list's has the time at which the version was opened.
+
+## Rules that the user's manual leaves out
+
+No one gains access by a restore. A file whose group has other rights than everyone gets that group back, or else
+both keep only what they share. A file with an access list is saved with its group's own rights, and not the list's mask.
+
+| A symbolic link that leads | `save` |
+|---|---|
+| To a file or folder outside DIR | Lists such links and exits 2, as the version would lack their data |
+| Into DIR by way of DIR's own name, as an absolute one does | Makes it relative, so that it leads into the restored folder wherever that is |
+| Anywhere else in DIR, to nothing, or to a device such as `/dev/null` | Keeps its text |
+
+| Pattern | Leaves out |
+|---|---|
+| `secrets`, `*.log`, `**/secrets` | That name, at any depth |
+| `secrets/` | The same, if it is a folder or a link |
+| `./secrets`, `/secrets` | That name at the top of DIR |
+| `out/*.tmp`, `out/**/tmp` | Those paths from the top |
+| `state/secrets`, `/home/me/state/secrets` | That path, if `state` is DIR |
+
+With one folder, each rank scans all of it and takes its share by the same rule. Files stay whole if they divide
+evenly enough, and otherwise the large ones are cut into pieces. If two ranks find any difference in names, sizes,
+times or inode numbers, the version is aborted. So it is if `--per host` is given and a host's ranks see different
+folders. The scans grow with ranks times files, so for a tree of very many files launch one rank on each host.
+
+- A new DIR gets the saved mode. One that exists keeps its own, and `restore` says if that lets in more users. Folders
+  within it keep theirs too, less any right that the saved folder did not give to that group or to others. A block that was put
+  takes the mode and group of the file that it replaces, in the base or else in DIR. One that replaced a saved file has the time of its put.
+- A version written by `put` or the library restores too: keys are paths. If one is absolute, has `..`, or cannot
+  be a file for another reason, nothing is written and the exit code is 2. So it is for a version with arrays,
+  unless `--skip-arrays` asks for its files alone.
+- It moves no file across a mount point or a project quota's boundary, or into a folder that it may not write to. If the version needs that, it exits 2 before
+  it moves anything. Restore into another folder, and copy from there.
+- It syncs the file system before the move and after it, so a power cut never leaves torn files in a DIR that looks
+  complete. With thousands of small files it also syncs while it creates them. A sync waits for what other programs on the
+  host have written there too. On FUSE, and before Linux 5.8, it syncs each file and folder too.
+
+`put --base` can add, replace and erase files of a saved tree. Its links and folders

@@ -45,3 +45,12 @@ alone, and again after a recovery. All of 1,616 commits succeeded, and all of 14
 | Three of eight nodes fail before the lender has drained | **Every later version was aborted,** while one without `reuse` committed. That a rank forgets was not enough, as the coordinator chose the same lender again. Now none is chosen that awaits repair. Dropping it only after a failure would still have cost one checkpoint and its deadline |
 | The lender is evicted, and its packs are deleted unseen | One more version commits, and its drain shows it as lost, as on a base. The next is sent whole |
 | An undrained lender's shards are deleted, and its heir has borrowed nothing | The heir can be read, but is not persisted. Later versions pass both |
+
+## Rules that the user's manual leaves out
+
+- After N such versions in a row, one is sent whole. So a version keeps the packs of at most N older ones from a prune.
+- The last version lends its bytes as a base does, and their loss is shared likewise. It must be persisted first, even if nothing was unchanged. It is not listed as the base, and its `unfit` mark does not spread. A version cannot also name a base.
+- All is sent after a failed commit, and if the last version is unfit, awaits repair or has lost packs. So is every `put_stream`.
+- It costs 0.1 s of CPU for each GB, and memory for the digests and index entries of the rank's last two versions.
+
+With half of 200 MB unchanged, a stall of 2.96 s became 1.60; with nothing unchanged, 2.97 (`bench/reuse.sh`, a virtual EPYC, capped links).

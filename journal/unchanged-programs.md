@@ -136,3 +136,49 @@ Each case was read out of the code, and then staged against a run without Cairn.
 
 Writing over a committed file was refused, and marked its version unfit, though Fortran and MPI-IO do that whenever a name is used again. Leaving the version fit was no way out, as a wrong
 `--end` looks the same at the first write. So the write is allowed, and the refusal comes only if an old byte is left or read: at the close for one rank's file, else at the commit.
+
+## Rules that the user's manual leaves out
+
+With a wrong `--end`, a version may hold half of one. If a committed folder then grows, or a file changes in part,
+the job stops and that version is marked unfit. Further files with new names beside it look like the next checkpoint. So does a file that the
+program closes after an error of its own. A file that is written only once, such as a mesh, is in only one version, so keep it out of `--match`.
+
+`get`, `restore`, Python and `cairn mount` read these versions. `cairn exec` also restarts from one that `save` wrote, if the saved folder stands for the working folder.
+
+Real files that matched before the job began can still be read.
+A link whose own name does not match leads to no stub, and `nftw` and `fts` list stubs under their hidden names.
+On NFS, a file that is written and then deleted before its commit stays until then under a name that starts with `.nfs`, so its folder cannot be removed.
+
+A rank sees how far another has written a file once that one has closed or synced it, or has made one of MPI's common sends or collective calls.
+
+Writes of up to 64 KiB to a file that is open for both can be read back, up to 128 MiB, and as much again of those up to 8 KiB. One rank may write over all of a committed file, and so may all ranks after one `MPI_File_open`, whose writes are checked at the commit.
+
+In a file that all ranks have open for both, a read may start in known bytes and cover some that another rank has written since the last meeting. If that rank has since
+sent or received a message, made a collective or one-sided call, or closed or synced the file, the read gets the new bytes or is refused at once. With no such order, as when only a
+file of the program's own tells the reader, it may get the old ones, as MPI allows. In each case the next meeting stops the job, unless the reader has made the same write.
+
+For this, a rank that makes such a call between a write and the next meeting leaves a small hidden file. `MPI_MODE_WRONLY` spares that.
+
+### Tried programs
+
+`tests/system/test_exec.py` runs each on 4 ranks, kills or ends it, and restarts it on 3. Every file is the same as without Cairn, byte for byte. The programs are in `tests/system/unchanged`.
+
+| Program | Writes | `cairn exec RUN` and |
+|---|---|---|
+| h5py 3.7 on HDF5 1.10, with OMPIO and ROMIO | One file: flat, chunked and compressed | `--match 'chk*' --end close --restart '{name}' -- python3 fields.py 2` |
+| PnetCDF 1.12 | One file, with fill values | `--match 'chk*' --end close --restart '{name}' -- ./netcdf 2` |
+| p4est 2.2 | One file, by stdio and MPI-IO | `--match 'chk*' --end close --restart '{name}' -- ./forest 2` |
+| LAMMPS 2022 | A file for each rank | `--match 'chk.*.base' --match 'chk.*' --end 'chk.*.[0-9]*' --restart '-var from {number}' -- lmp -in in.melt -var last 60` |
+| C++ streams | A folder; ranks append in turn | `--match 'chk*' --end rename --restart '{name}' -- ./folders 2` |
+| Fortran records | A file for each rank, then one more | `--match 'chk*.info' --match 'chk*' --end 'chk*.info' --restart '{name}' -- ./units 2` |
+
+These ran outside the tests. The first two were killed and restarted likewise, with and without a spool, and ended with the same cells as a run that was never stopped.
+
+| Program | Writes | `cairn exec RUN` and |
+|---|---|---|
+| AMReX 27.01, `Advection_AmrLevel` on three levels | A folder, under a temporary name | `--match 'chk*' --end rename --restart 'amr.restart={name}' -- ./main3d.gnu.MPI.ex inputs amr.checkpoint_files_output=1` |
+| Athena++, `blast` | One file, by MPI-IO | `--match '*.rst' --end close --restart '-r {name}' -- athena -i athinput` |
+| ROMIO's tests, from MPICH 4.0.2 | Of 23, 15 pass, seven are refused, and one expects the default hints | `--match 'chk*' --end close -- ./coll_test -fname chk`, or with `--end 'chk*'` where one rank also writes alone |
+
+All ran on one machine, with Open MPI 4.1 or MPICH 4.0 on ext4. With `tests/nfs/run.sh`, the first table's programs also ran with their ranks on two Linux NFS 4.2 clients, in one emulated
+machine. Separate hosts, NFS 3, Lustre, GPFS and the relatives of MPICH have not been tried.

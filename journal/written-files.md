@@ -57,3 +57,16 @@ The guess that the store's 2 MiB of recent frames would serve Python was wrong: 
 Writers order extents by *epoch*, then by rank, then as each rank made them. Epochs are not stored. Within one, ranks have no known order, so the rank that
 puts a page first checks that all who leave a byte at one place leave the same. It compares the bytes of writes that were kept in memory. Other writes agree only if
 they have the same shape and the same sum of their calls' digests.
+
+## Figures that the guides had
+
+A read fetches the 256 KiB frames that it touches. For a program that reads in order, the mount fetches ahead as much again as it has read, up to 64 MiB.
+It holds up to 256 MiB of frames, 512 MiB read ahead and about 512 MiB of versions' lists, and about 1 KiB for each name that the kernel remembers.
+
+`bench/mount.py 256` gave these for one thread, with five nodes on one busy host of 32 cores, and with `--archive` 100 ms away:
+
+| File | In order | One cell | In order, from the archive | One cell, from the archive |
+|---|---|---|---|---|
+| Saved | 1,120 MB/s | 1.1 ms | 190 MB/s | 101 ms |
+| Written in blocks of 16 MiB | 1,150 MB/s | 0.9 ms | 270 MB/s | 102 ms |
+| Written in rows of 1 KiB by 8 ranks | 1,120 MB/s | 1.6 ms | 240 MB/s | 102 ms |

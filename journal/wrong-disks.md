@@ -83,3 +83,27 @@ no loss that the wider excuses had hidden. `test_removed_rules.py` compiles one 
 
 The fault harness used to drop every answer of the archive during a purge but "not found", wrong ones too. It now excuses errors that name the gap, and listings that
 lack versions from before the purge's limit.
+
+## Rules that the user's manual leaves out
+
+A node's folder, each of its disks and the archive name their cluster. The secret and the addresses play no part in that. A starting node compares them before it uses anything.
+
+| The archive | The node |
+|---|---|
+| Is the same cluster's, or a successor's | Starts |
+| Is another's | Exits 7, and names the folder and the archive. Correct the `url`, or move the folder aside. The rest go on as with one node down |
+| Ends before the folder's last recovery, as an old copy does | Waits until most of all nodes have the same name |
+| Does not answer in 2 s, or has an empty log | Waits until another node has the same name, and no majority has a different one. `cairn status` says so |
+
+A node that started without the archive's word, or with an empty folder, drains nothing until its archive shows this cluster's name. The others do its share, and its log says why.
+Before a node writes the first entry there, or trusts such an archive in an election or a recovery, three nodes, and most that answer, must see an object that it has written.
+
+A copy of the archive has the same name. So a node whose `url` differs from most must pass that check too before it drains, publishes or deletes.
+Half of the nodes are enough where the others' archive does not name the cluster.
+`cairn recover` exits 7 if a running node's archive has entries that its own lacks, or has another `url` and cannot be read.
+Elections do not tell a copy from the original, and no node does if one `url` leads to both.
+
+A running cluster that meets another's archive persists nothing, says so, and goes on when the right one is back. Two things have no name: an archive that no cluster has yet
+written to, and the folder of a node that has last run 0.3.0 or earlier and has no copy of the catalog. That folder is refused only by a cluster that a later release has founded.
+
+A read of the catalog's files that fails is not damage. The node keeps them, does not vote, and opens them again after 3 s.

@@ -1,4 +1,4 @@
-// The measurements behind docs/guides/arrays.md. Each checks its answers, and prints a table.
+// The measurements behind journal/arrays.md. Each checks its answers, and prints a table.
 #pragma once
 
 #include <chrono>

@@ -1,4 +1,4 @@
-# The programs behind tests/system/test_arrays.py and the figures in docs/guides/arrays.md.
+# The programs behind tests/system/test_arrays.py and the figures in journal/arrays.md.
 if(CAIRN_TESTS)
   add_executable(array_writer tests/system/array_writer.cpp)
   target_link_libraries(array_writer PRIVATE cairn_cli)

@@ -1,6 +1,6 @@
-// Decides which version a new one continues: see "The line" in docs/guides/versions.md. Whether it goes back
-// is decided as it opens, when its job's state is known. Which of the versions before it have committed is
-// known only later.
+// Decides which version a new one continues: journal/parents.md has the rules. Whether it goes back is
+// decided as it opens, when its job's state is known. Which of the versions before it have committed is known
+// only later.
 #pragma once
 
 #include "commit/ledger/ledger.hpp"
