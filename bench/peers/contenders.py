@@ -40,7 +40,7 @@ def cairn(job: Job) -> float:
     program = job.build / "bin/cairn"
     try:
         output_of(program, "up", job.folder, "--nodes", NODES, "--capacity", 2 * job.size + 2**31,
-                  "--archive-rate", job.archive_rate)
+                  "--archive-rate", job.archive_rate, "--tls", "always")
         report = output_of(
             program, "bench", "--config", job.folder / "client.toml", "--ranks", job.ranks,
             "--bytes", job.size, "--data", job.data,
