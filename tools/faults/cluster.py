@@ -116,7 +116,8 @@ class Cluster:
 
     def __init__(self, folder: Path):
         self.dir = folder
-        self.env = {**os.environ, "CAIRN_CONFIG": str(folder / "client.toml")}
+        # `cairn rm` must not ask the host's own Slurm about a test's jobs.
+        self.env = {**os.environ, "CAIRN_CONFIG": str(folder / "client.toml"), "SLURM_CONF": os.devnull}
         self.commands: list[Command] = []
         self.started: dict[str, subprocess.Popen[bytes]] = {}
         Cluster.open.add(self)  # Last, since a signal's handler may look at any moment.
