@@ -88,10 +88,12 @@ class ArrayHistory {
     // An archive alone refuses to open a version of which it has only the place.
     if (record.state == State::committed && context_->session.archive)
       context_->ask(commit::query::Open{record.run, record.version});
-    // The run may have gone back since the last page.
-    while (record.fork && record.fork->version == record.version && !records_.empty() &&
-           records_.back().version > record.parent)
-      records_.pop_back();
+    if (record.fork && record.fork->version == record.version) {
+      // The run may have gone back since the last page.
+      while (!records_.empty() && records_.back().version > record.parent) records_.pop_back();
+      // The copy that a rewind makes takes its original's place.
+      if (!records_.empty() && record.step && records_.back().step == record.step) records_.pop_back();
+    }
     records_.push_back(std::move(record));
   }
 
