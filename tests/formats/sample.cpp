@@ -9,6 +9,7 @@
 
 #include <cairn/cairn.hpp>
 #include <cmath>
+#include <complex>
 #include <numeric>
 #include <random>
 
@@ -92,7 +93,7 @@ class Draft {
   void put(const std::string& key, const Values& values, const std::vector<std::uint64_t>& shape = {}) {
     next().put(key, values, shape);
     contents["block " + key] =
-        block_text({type_of<typename Values::value_type>(), shape}, std::as_bytes(std::span(values)));
+        block_text({element_of<typename Values::value_type>(), shape}, std::as_bytes(std::span(values)));
   }
 
   /// A box of two dimensions, laid out in memory in `order`.
@@ -232,6 +233,23 @@ void write_modelled(const Run& run) {
   draft.report();
 }
 
+template <class T>
+std::vector<std::complex<T>> wave() {
+  std::vector<std::complex<T>> values;
+  for (const T part : field<T>(12)) values.emplace_back(part, 1 / part);
+  return values;
+}
+
+void write_types(const Run& run) {
+  Draft draft(run, 1);
+  draft.put("c64", wave<float>(), {12, 12, 12});
+  draft.put("c128", wave<double>(), {12, 12, 12});
+  draft.put("flags", std::array{true, false, true}, {3});
+  draft.commit();
+  run.persist(1);
+  draft.report();
+}
+
 // Enough for a volume of the log, and for bundles in the catalog.
 void write_many(const Run& run) {
   for (VersionId id = 1; id <= archive::volume_entries; ++id) {
@@ -260,6 +278,7 @@ void act(const std::string& action) {
   write_many(store.run("many"));
   write_blocks(store.run("blocks"));
   write_on_bases(store.run("bases"));
+  write_types(store.run("types"));
   write_modelled(Store::connect({.effort = StoreOptions::Effort::best}).run("modelled"));
 }
 

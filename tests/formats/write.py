@@ -41,6 +41,14 @@ def add_a_written_file_and_a_fork(cluster: Cluster) -> None:
     cluster.run("persist", "files", 5)
 
 
+def add_a_quota_and_a_name_used_again(cluster: Cluster) -> None:
+    cluster.run("quota", "again", "--buffer", "100MiB", "--archive", "1GiB")
+    cluster.run("put", "again", 5, f"old={cluster.dir / 'written'}")
+    cluster.run("rm", "again", "--yes")
+    cluster.run("put", "again", 1, f"new={cluster.dir / 'written'}")
+    cluster.run("persist", "again", 1)
+
+
 def is_sealed(file: Path) -> bool:
     """Its table ends with a small count of entries and a checksum."""
     return file.stat().st_size >= 1 << 20 and 0 < int.from_bytes(file.read_bytes()[-8:-4], "little") < 100
@@ -54,9 +62,10 @@ def fill(cluster: Cluster) -> None:
     cluster.run("persist", "files", 1)
     cluster.run("credential", "issue", "plots", "--access", "read", "--prefix", "b",
                 "--output", cluster.dir / "plots.toml")
-    wait_for("pruned versions to leave the archive", lambda: len(os.listdir(archive / "data")) < 13)
+    wait_for("pruned versions to leave the archive", lambda: len(os.listdir(archive / "data")) < 14)
     add_a_written_file_and_a_fork(cluster)
-    assert codecs_in(archive) == {0, 1, 2, 3} and list(archive.glob("log/volumes/*"))
+    add_a_quota_and_a_name_used_again(cluster)
+    assert codecs_in(archive) == set(range(6)) and list(archive.glob("log/volumes/*"))
 
     unmounted = archive.rename(cluster.dir / "unmounted")
     written = cluster.run("write-unpersisted", program="format_sample")

@@ -37,7 +37,7 @@ def check_whole(cluster: Cluster, config: str, *lists: str) -> None:
     cluster.env["CAIRN_CONFIG"] = str(cluster.dir / config)
     found = cluster.run("describe", program="format_sample").text.splitlines()
     expected = [line for name in lists for line in (cluster.dir / name).read_text().splitlines()]
-    assert sorted(line for line in found if not line.startswith("files ")) == sorted(expected)
+    assert sorted(line for line in found if not line.startswith(("files ", "again "))) == sorted(expected)
 
     restored = cluster.dir / "restored"
     shutil.rmtree(restored, ignore_errors=True)
@@ -51,6 +51,11 @@ def check_whole(cluster: Cluster, config: str, *lists: str) -> None:
         assert cluster.run("get", "files", 2, "written").out == written.read_bytes()
         assert [(entry["parent"], entry["abandoned"]) for entry in cluster.json("ls", "files")[2:]] == [
             (2, False), (3, True), (3, False)]
+        assert [entry["version"] for entry in cluster.json("ls", "again")] == [1]
+        assert cluster.run("get", "again", "newest", "new").out == written.read_bytes()
+        if config == "client.toml":
+            assert [entry["action"] for entry in cluster.json("log", "again")] == ["deleted", "saved"]
+            assert "100 MiB" in cluster.run("quota").text
     cluster.env["CAIRN_CONFIG"] = usual
 
 
