@@ -382,18 +382,19 @@ std::set<std::string> restore_versions(Ledger& ledger, const Remains& remains) {
   bury_past_lives(remains.archived, remains.gap.has_value(), latest);
   if (remains.gap) allow_for_gap(remains, latest);
 
-  // An ID is written again only by a catalog that has lost or forgotten its holder. A mended log repeats
-  // records in any order, so their places decide only where nothing else does.
+  // An ID is written again only by a catalog that has lost, forgotten or deleted its holder. A mended log
+  // repeats records in any order, so their places decide only where nothing else does.
   const auto claim = [&](TxnId txn) {
     const Record& record = latest.at(txn);
-    return std::tuple(record.state != State::lost, incarnation_of(txn), record.state != State::committed,
-                      record.readable());
+    return std::tuple(record.state != State::lost, incarnation_of(txn), record.life,
+                      record.state != State::committed, record.readable());
   };
   std::map<std::pair<std::string, VersionId>, TxnId> by_id;
   for (const TxnId txn : first_seen) {
     TxnId& holder = by_id.try_emplace({latest.at(txn).run, latest.at(txn).version}, txn).first->second;
     if (claim(txn) >= claim(holder)) holder = txn;
   }
+  join_lives(latest);
 
   const auto may_be_logged = [&](const Record& heir) {
     return remains.gap && remains.gap->may_hide(heir.run, heir.base->version);

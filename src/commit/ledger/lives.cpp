@@ -34,18 +34,34 @@ void bury_past_lives(std::span<const Record> logged, bool over_gap, std::map<Txn
     const std::pair proof(record.life + (is_grave(record.run) ? 1U : 0U), incarnation_of(record.txn));
     if (proof.first > 0) begun[given_name(record.run)] = std::max(begun[given_name(record.run)], proof);
   }
+  const auto is_past = [&](const Record& record) {
+    const auto later = begun.find(record.run);
+    return later != begun.end() && record.life < later->second.first &&
+           incarnation_of(record.txn) <= later->second.second && (over_gap || !record.readable());
+  };
+  // A sweep in a grave would not see an heir outside it, and would take the packs that it borrows.
+  std::set<TxnId> staying;
+  for (const auto& [txn, record] : records) {
+    if (is_past(record) || is_grave(record.run) || !begun.contains(record.run)) continue;
+    auto heir = records.find(txn);
+    while (heir != records.end() && staying.insert(heir->first).second && heir->second.base)
+      heir = records.find(heir->second.base->txn);
+  }
   std::map<std::pair<std::string, std::uint64_t>, TxnId> graves;
   for (auto& [txn, record] : records) {
-    const auto later = begun.find(record.run);
-    if (later == begun.end() || record.life >= later->second.first ||
-        incarnation_of(txn) > later->second.second)
-      continue;
-    if (record.readable()) {
-      if (!over_gap) continue;
-      record.state = State::pruned;
-    }
+    if (!is_past(record) || staying.contains(txn)) continue;
+    if (record.readable()) record.state = State::pruned;
     record.run = grave_name(record.run, graves.try_emplace({record.run, record.life}, txn).first->second);
     ++record.revision;
+  }
+}
+
+void join_lives(std::map<TxnId, Record>& records) {
+  std::map<std::string_view, std::uint64_t> latest;
+  for (const auto& [txn, record] : records) latest[record.run] = std::max(latest[record.run], record.life);
+  for (auto& [txn, record] : records) {
+    const std::uint64_t life = latest.at(record.run);
+    if (std::exchange(record.life, life) != life) ++record.revision;
   }
 }
 

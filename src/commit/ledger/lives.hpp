@@ -13,7 +13,11 @@ std::uint64_t life_of(const Ledger& ledger, const std::string& run);
 void forget_deleted(const Ledger& ledger, Report& report);
 
 /// For a recovery: buries the records of runs that the `logged` ones prove deleted, by a grave or a later
-/// life. Readable ones go only `over_gap`, which has then taken their prunes.
+/// life. Readable ones go only `over_gap`, which has then taken their prunes. The bases of others stay.
 void bury_past_lives(std::span<const Record> logged, bool over_gap, std::map<TxnId, Record>& records);
+
+/// Gives all of a run's records its latest life. Earlier ones may have come back with a backup, and the next
+/// recovery would take those for deleted.
+void join_lives(std::map<TxnId, Record>& records);
 
 }  // namespace cairn::commit
