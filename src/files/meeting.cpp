@@ -20,7 +20,7 @@ constexpr std::string_view called_off = "called off";
        *meeting.ranks, meeting.target.show(""), format_duration(meeting.deadline));
 }
 
-VersionId lead(Meeting& meeting, VersionId wanted) {
+std::string lead(Meeting& meeting, const std::string& wanted) {
   meeting.name += "-" + random_token(6);
   meeting.target.make_folder(meeting.staging_name());
   Folder staging = meeting.target.below(meeting.staging_name());
@@ -30,14 +30,14 @@ VersionId lead(Meeting& meeting, VersionId wanted) {
     all_came = fresh_names(staging, "met").size() + 1 == meeting.ranks;
     return all_came || read_note(staging, "verdict");
   });
-  leave_note(staging, "verdict", all_came ? std::to_string(wanted) : std::string(called_off));
-  if (read_note(staging, "verdict") == std::to_string(wanted)) return wanted;
+  leave_note(staging, "verdict", all_came ? wanted : std::string(called_off));
+  if (read_note(staging, "verdict") == wanted) return wanted;
   discard(meeting.target, meeting.staging_name());
   refuse(meeting);
 }
 
 // A folder that has a verdict already is an earlier restore's. One that has none may be too, and gets none.
-VersionId follow(Meeting& meeting) {
+std::string follow(Meeting& meeting) {
   const std::string prefix = meeting.staging_name() + "-";
   std::map<std::string, Folder> joined;
   const auto join_new = [&] {
@@ -51,12 +51,12 @@ VersionId follow(Meeting& meeting) {
       });
     }
   };
-  std::optional<VersionId> version;
+  std::optional<std::string> version;
   const auto agreed = [&] {
     for (const auto& [name, staging] : joined) {
       const auto verdict = read_note(staging, "verdict");
       if (!verdict || verdict == called_off) continue;
-      version = parse_unsigned(*verdict, "the version being restored");
+      version = verdict;
       meeting.name = name.substr(staging_prefix.size());
     }
     return version.has_value();
@@ -70,7 +70,7 @@ VersionId follow(Meeting& meeting) {
 
 }  // namespace
 
-VersionId meet_in_folder(Meeting& meeting, VersionId wanted) {
+std::string meet_in_folder(Meeting& meeting, const std::string& wanted) {
   return meeting.rank == 0 ? lead(meeting, wanted) : follow(meeting);
 }
 

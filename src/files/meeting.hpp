@@ -23,8 +23,8 @@ struct Meeting {
 };
 
 /// For ranks with no coordinator, whose meeting's name an earlier restore may have had. Returns once all have
-/// come, with the version that the first wanted, and makes the name unique. The first must be able to write
-/// into the target. Throws Refused at the deadline.
-VersionId meet_in_folder(Meeting& meeting, VersionId wanted);
+/// come, with the identity of the version that the first wanted, and makes the name unique. The first must
+/// be able to write into the target. Throws Refused at the deadline.
+std::string meet_in_folder(Meeting& meeting, const std::string& wanted);
 
 }  // namespace cairn::files

@@ -12,6 +12,7 @@
 #include "client/tree/digest.hpp"
 #include "files/extras.hpp"
 #include "files/fill.hpp"
+#include "files/identity.hpp"
 #include "files/links.hpp"
 #include "files/open_files.hpp"
 #include "files/place.hpp"
@@ -177,9 +178,10 @@ Version await_first_rank(const Run& run, const Version& version, const RestoreRe
          format_duration(request.deadline));
   }
   Meeting meeting = meeting_of(Folder(request.folder), request, ticket);
-  const VersionId id = ticket.met ? version.id() : meet_in_folder(meeting, version.id());
+  const std::string own = identity_of(version);
+  const std::string agreed = ticket.met ? own : meet_in_folder(meeting, own);
   await_restore(std::move(meeting));
-  return id == version.id() ? version : run.open(id);
+  return agreed == own ? version : open_identified(run, agreed);
 }
 
 void fill_share(TempTree& staging, Folder& target, RestorePlan& plan, const Member& me, std::uint32_t shares,
@@ -256,14 +258,14 @@ Version restore(const Run& run, RestorePlan plan, const RestoreRequest& request,
   auto outcome = attempt([&] {
     open_target();
     Meeting meeting = meeting_of(target, request, ticket);
-    const VersionId id =
-        ticket.met || meeting.ranks == 1U ? plan.version.id() : meet_in_folder(meeting, plan.version.id());
+    const std::string own = identity_of(plan.version);
+    const std::string agreed = ticket.met || meeting.ranks == 1U ? own : meet_in_folder(meeting, own);
     const auto check = [&, name = meeting.staging_name()] {
       if (ticket.met && me.participant.ranks > 1) check_not_outdated(target, plan, request, name);
     };
     TempTree staging(std::move(meeting), shares);
     const auto fill = [&] {
-      if (id != plan.version.id()) plan = RestorePlan(run.open(id), request);
+      if (agreed != own) plan = RestorePlan(open_identified(run, agreed), request);
       fill_share(staging, target, plan, me, shares, on_bytes);
     };
     const auto place = [&] {

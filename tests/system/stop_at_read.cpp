@@ -1,5 +1,5 @@
 // Preloaded into a program, this stops it with SIGSTOP before its first read of $STOP_AT_FILE that starts
-// past the file's first MiB.
+// past the file's first MiB, and before its first look at the name "stop-here".
 #include <dlfcn.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -7,6 +7,7 @@
 #include <atomic>
 #include <csignal>
 #include <cstdlib>
+#include <string_view>
 
 namespace {
 
@@ -31,4 +32,10 @@ extern "C" ssize_t pread(int descriptor, void* into, std::size_t size, off_t off
 extern "C" ssize_t read(int descriptor, void* into, std::size_t size) {
   stop_if_due(descriptor, lseek(descriptor, 0, SEEK_CUR));
   return reinterpret_cast<decltype(read)*>(dlsym(RTLD_NEXT, "read"))(descriptor, into, size);
+}
+
+extern "C" int fstatat(int folder, const char* path, struct stat* about, int flags) {
+  static std::atomic<bool> stopped = false;
+  if (std::string_view(path) == "stop-here" && !stopped.exchange(true)) raise(SIGSTOP);
+  return reinterpret_cast<decltype(fstatat)*>(dlsym(RTLD_NEXT, "fstatat"))(folder, path, about, flags);
 }

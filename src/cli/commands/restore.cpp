@@ -7,6 +7,7 @@
 #include "client/api/meeting.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/launch/launcher.hpp"
+#include "files/identity.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -43,9 +44,8 @@ Version open_named(const Run& run, const std::string& word, const files::Member&
   return me.participant.rank == 0 ? Target{run, id, true}.open() : run.open(id);
 }
 
-/// A lost ID may be written again, so the ID alone does not tell one version from another.
 std::string identity_of(const std::optional<Version>& version) {
-  return version ? fmt::format("{} {}", version->id(), version->info().times.opened.count()) : "none";
+  return version ? files::identity_of(*version) : "none";
 }
 
 /// Empty if the meeting has found no version.

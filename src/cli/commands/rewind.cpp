@@ -1,6 +1,7 @@
 #include "base/ids.hpp"
 #include "cli/common/output.hpp"
 #include "cli/write/writing.hpp"
+#include "files/identity.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -9,7 +10,8 @@ namespace {
 void rewind_run(const Arguments& arguments) {
   Prelude prelude(arguments);
   const Target target = find_target(arguments);
-  const VersionInfo old = target.run.open(target.version).info();
+  const Version original = target.run.open(target.version);
+  const VersionInfo& old = original.info();
   WriteOptions options{.attributes = old.attributes,
                        .step = old.step,
                        .time = old.time,
@@ -18,8 +20,10 @@ void rewind_run(const Arguments& arguments) {
                        .allow_empty = true};
   options.room_wait = arguments.timeout().value_or(options.room_wait);
   const Participant me{0, 1, "rewind-" + random_token(8), 0, arguments.has("--take-over")};
-  write_version(arguments, prelude, target.run,
-                {std::nullopt, me, options, 0, [](Transaction&, Progress&) {}});
+  const auto check_base = [&](Transaction&, Progress&) {
+    files::open_identified(target.run, files::identity_of(original));
+  };
+  write_version(arguments, prelude, target.run, {std::nullopt, me, options, 0, check_base});
 }
 
 }  // namespace

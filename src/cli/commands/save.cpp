@@ -5,6 +5,7 @@
 #include "cli/write/writing.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/cluster/poll.hpp"
+#include "files/identity.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -63,9 +64,13 @@ void save(const Arguments& arguments) {
   const bool alone = me.participant.ranks == 1 || me.per == files::Per::host;
   const Run run = connect(arguments, alone).run(*arguments.text("RUN"));
   const std::string folder = *arguments.text("DIR");
+  std::string compared;
   files::Save share = with_progress("scanning " + printable(folder), [&] {
     const std::optional<Version> base = open_base(arguments, run, me.participant);
-    if (base) options.base = base->id();
+    if (base) {
+      options.base = base->id();
+      compared = files::identity_of(*base);
+    }
     return files::Save(folder, {arguments.all("--exclude"), arguments.all("--keep-link")}, me, base);
   });
   // Ranks with folders of their own can stop the others only once the version is open.
@@ -76,6 +81,8 @@ void save(const Arguments& arguments) {
   write_version(
       arguments, prelude, run,
       {version, me.participant, options, share.bytes(), [&](Transaction& transaction, Progress& progress) {
+         // Only an open version holds its base, and the scan may have taken long.
+         if (options.base) files::open_identified(run, compared);
          if (!same_for_all) check_complete(arguments, run, share);
          share.write(
              transaction, transaction.id(), [&](std::uint64_t bytes) { progress.add(bytes); },
