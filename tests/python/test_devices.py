@@ -26,6 +26,7 @@ class Driver:
         self.contexts: list[int] = []
         self.kernels: list[Callable[[], object]] = []
         self.copies: list[Callable[[], object]] = []
+        self.foreign_streams: dict[int, Callable[[], object]] = {}
         self.status = 0
 
     def upload(self, values: Any) -> "Standin":
@@ -52,7 +53,9 @@ class Driver:
         while self.kernels:
             self.kernels.pop(0)()
 
-    def cuStreamSynchronize(self, _: None) -> None:
+    def cuStreamSynchronize(self, stream: Any) -> None:
+        if stream is not None:
+            self.foreign_streams.pop(stream.value)()
         while self.copies:
             self.copies.pop(0)()
 
@@ -169,6 +172,14 @@ def test_a_call_comes_after_the_work_of_any_stream(run: cairn.Run, gpu: Gpu) -> 
     assert (run.open(1).get("a") == 1).all() and (run.open(2).get("a") == 1).all()
 
 
+def test_a_put_comes_after_the_named_stream_of_another_device(run: cairn.Run, driver: Driver) -> None:
+    inside = driver.upload(np.zeros(10)).inside
+    driver.foreign_streams[1 << 40] = lambda: inside.fill(1)
+    with run.begin(1) as tx:
+        tx.put("a", Standin(inside, stream=1 << 40))
+    assert (run.open(1).get("a") == 1).all()
+
+
 def test_a_failed_copy_aborts(run: cairn.Run, driver: Driver) -> None:
     def raises(*_: object) -> None:
         raise KeyError("gone")
@@ -191,13 +202,19 @@ def test_what_cannot_be_reached_or_stored_is_refused(run: cairn.Run, driver: Dri
         def __dlpack_device__(self) -> tuple[int, int]:
             return 10, 0
 
+    class Conjugate(Standin):
+        def is_conj(self) -> bool:
+            return True
+
     def copy(to: int, source: int, size: int, to_device: bool) -> None:
         ctypes.memmove(to + ROOM * to_device, source + ROOM * (not to_device), size)
 
     inside = driver.upload(np.arange(4.0)).inside
+    refused: list[Any] = [Amd(inside), Standin(inside, mask=inside), Standin(inside, typestr="|O"),
+                          Standin(inside, typestr="<f16"), Standin(inside, typestr=">f8"), Conjugate(inside),
+                          cairn.OnDevice(Conjugate(inside), copy)]
     with run.begin(1) as tx:
-        for values in (Amd(inside), Standin(inside, mask=inside), Standin(inside, typestr="|O"),
-                       Standin(inside, typestr="<f16")):
+        for values in refused:
             with pytest.raises(cairn.Invalid):
                 tx.put("a", values)
         tx.put("a", cairn.OnDevice(Amd(inside), copy))

@@ -11,6 +11,7 @@ from ._errors import IoError
 
 _POINTER_CONTEXT = 1
 _POINTER_DEVICE_ORDINAL = 9
+_DEFAULT_STREAMS = (None, 0, 1, 2)
 
 
 @cache
@@ -55,12 +56,14 @@ def _primary_context(ordinal: int) -> int:
     return context.value or 0
 
 
-def idle_context_of(address: int) -> Context:
+def idle_context_of(address: int, stream: int | None) -> Context:
     """Waits for all its streams, since PyTorch does not say which of them works on an array."""
     owner, ordinal = c_void_p(), c_int()
     _call("cuPointerGetAttribute", byref(ordinal), _POINTER_DEVICE_ORDINAL, c_void_p(address))
     _call("cuPointerGetAttribute", byref(owner), _POINTER_CONTEXT, c_void_p(address))
     context = Context(owner.value or _primary_context(ordinal.value))  # Memory from a pool has no owner.
     with context.current():
+        if stream not in _DEFAULT_STREAMS:  # It may be another device's.
+            _call("cuStreamSynchronize", c_void_p(stream))
         _call("cuCtxSynchronize")
     return context

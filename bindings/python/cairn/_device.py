@@ -53,6 +53,10 @@ def locate(values: Any) -> tuple[Any, Copy | None]:
         return values, None
     if interface.get("mask") is not None:
         raise Invalid("the device array has a mask, and a mask is not stored")
+    tensor = values.values if isinstance(values, OnDevice) else values
+    # PyTorch's interface omits these.
+    if any(getattr(tensor, flag, bool)() for flag in ("is_conj", "is_neg")):
+        raise Invalid("the tensor's signs differ from its memory's; use .resolve_conj().resolve_neg()")
     if np.dtype(interface["typestr"]).kind not in "biufc":
         raise Invalid(f"the device array has elements of type {interface['typestr']!r}, but they must be "
                       "numbers or booleans; use a view of those")
@@ -66,7 +70,7 @@ def locate(values: Any) -> tuple[Any, Copy | None]:
     elif hasattr(values, "__dlpack_device__") and values.__dlpack_device__()[0] not in _CUDA_KINDS:
         raise Invalid("the array is not on one of NVIDIA's devices; give a copy function with cairn.OnDevice")
     else:
-        copy = idle_context_of(interface["data"][0])
+        copy = idle_context_of(interface["data"][0], interface.get("stream"))
     return np.asarray(SimpleNamespace(__array_interface__=fields, owner=values)).view(_Addresses), copy
 
 
