@@ -26,6 +26,8 @@ struct Abi {
 /// Both families have these values of MPI_MODE_.
 constexpr Word mode_read_only = 2;
 constexpr Word mode_write_only = 4;
+/// And this of MPI_THREAD_SERIALIZED.
+constexpr int thread_serialized = 2;
 
 /// From the program's MPI library, or a profiler in front of it, even if only a plug-in has loaded that. Null
 /// if there is none.

@@ -79,7 +79,7 @@ bool Mpi::spans_all(Word communicator) const {
   return size == ranks_ && joins_two_groups == 0;
 }
 
-std::uint64_t Mpi::bytes_in(int count, Word type) const {
+std::uint64_t Mpi::bytes_in(std::int64_t count, Word type) const {
   std::uint64_t size = 0;
   if (count > 0) CALL_MPI(Type_size_x, type, &size);
   return size * count;

@@ -19,7 +19,7 @@ class Mpi {
 
   /// Whether every rank of the job is in this communicator of the program's.
   bool spans_all(Word communicator) const;
-  std::uint64_t bytes_in(int count, Word type) const;
+  std::uint64_t bytes_in(std::int64_t count, Word type) const;
   /// A copy of `info`, which may be null, that has each rank read and write only its own bytes.
   Word with_independent_hints(Word info) const;
   void free_info(Word info) const;

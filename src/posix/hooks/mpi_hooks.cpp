@@ -28,9 +28,12 @@ std::map<MpiFile, FileUse>& mpi_files() {
   return *files;
 }
 
-/// Only this thread holds meetings, so all ranks hold them in one order.
 thread_local bool started_mpi = false;
+constinit std::atomic<bool> threads_take_turns = false;
 thread_local bool is_in_hook = false;
+
+/// All ranks must hold their meetings in one order.
+bool holds_meetings() { return started_mpi || threads_take_turns; }
 
 /// MPI's calls use each other, and only the outermost counts.
 class Outermost {
@@ -61,13 +64,36 @@ void* needed_from_mpi(const char* name) {
   return address;
 }
 
+/// A call of MPI 4 with counts of 64 bits. mpi4py makes it whenever the name exists, which a hook sees to. So
+/// under an older MPI, the call that takes ints must stand in.
+class LargeCall {
+ public:
+  LargeCall(const char* name, const char* with_ints) : name_(name) {
+    const Inside inside;
+    address_ = find_in_mpi(name);
+    if (address_ != nullptr) return;
+    address_ = needed_from_mpi(with_ints);
+    most_ = std::numeric_limits<int>::max();
+  }
+
+  void* address_for(std::initializer_list<Word> counts) const {
+    if (std::max(counts) > most_) stop(name_, "the program's MPI takes no count of 2^31 or more");
+    return address_;
+  }
+
+ private:
+  const char* name_;
+  void* address_;
+  Word most_ = ~Word{0};
+};
+
 bool is_of_all(const char* call, Word communicator) {
-  return started_mpi && job_runs() &&
+  return holds_meetings() && job_runs() &&
          with_job(call, [&](Job& job) { return job.mpi.spans_all(communicator); });
 }
 
 void check_thread(const char* call) {
-  if (!started_mpi)
+  if (!holds_meetings())
     stop(call, "the thread that called MPI_Init has opened this checkpoint, and must make this call too");
 }
 
@@ -80,12 +106,13 @@ void hold_meeting(const char* call) {
 }
 
 template <class Call>
-int initialise(const Call& call) {
+int initialise(const Call& call, const int* thread_level = nullptr) {
   const Outermost outermost;
   if (!outermost || !awaits_mpi()) return call();
   leave_environment();
   const int code = call();
   started_mpi = true;
+  threads_take_turns = code == 0 && thread_level != nullptr && *thread_level == thread_serialized;
   if (code == 0) start_job();
   return code;
 }
@@ -122,7 +149,7 @@ int meet_after(const char* name, Word communicator, const Call& call) {
   } else {
     before_signal(name);
   }
-  if (!outermost || !started_mpi || !job_runs()) return call();
+  if (!outermost || !holds_meetings() || !job_runs()) return call();
   const int code = call();
   if (code == 0 && is_of_all(name, communicator)) hold_meeting(name);
   return code;
@@ -217,8 +244,8 @@ int change_file(const char* name, MpiFile file, const Call& call, bool closes = 
 
 /// A `collective` write is made by `own`, the independent call: Open MPI has aggregated against the hints.
 template <class Call, class OwnCall>
-int write_file(const char* name, MpiFile file, int count, Word type, bool collective, const Call& call,
-               const OwnCall& own) {
+int write_file(const char* name, MpiFile file, std::int64_t count, Word type, bool collective,
+               const Call& call, const OwnCall& own) {
   const Outermost outermost;
   const auto use = use_of_file(outermost, file);
   if (!use) return call();
@@ -285,154 +312,173 @@ int finalise(const Call& call) {
     return real;                                                                                     \
   }())
 
-#define FILE_TRANSFERS(P, form, parameters, ...)                                                             \
-  HOOK(int, P##MPI_File_write##form, UNWRAP parameters) {                                                    \
-    const auto call = [&] { return NEXT(P##MPI_File_write##form)(__VA_ARGS__); };                            \
-    return write_file("MPI_File_write" #form, file, count, type, false, call, call);                         \
-  }                                                                                                          \
-  HOOK(int, P##MPI_File_write##form##_all, UNWRAP parameters) {                                              \
-    return write_file(                                                                                       \
-        "MPI_File_write" #form "_all", file, count, type, true,                                              \
-        [&] { return NEXT(P##MPI_File_write##form##_all)(__VA_ARGS__); },                                    \
-        [&] { return NEXT(P##MPI_File_write##form)(__VA_ARGS__); });                                         \
-  }                                                                                                          \
-  HOOK(int, P##MPI_File_read##form##_all, UNWRAP parameters) {                                               \
-    return read_together(                                                                                    \
-        "MPI_File_read" #form "_all", file, [&] { return NEXT(P##MPI_File_read##form##_all)(__VA_ARGS__); }, \
-        [&] {                                                                                                \
-          static const auto own = needed_from_mpi("PMPI_File_read" #form);                                   \
-          return reinterpret_cast<decltype(&cairn_hook_##P##MPI_File_read##form##_all)>(own)(__VA_ARGS__);   \
-        });                                                                                                  \
+// For the form of a call that has ints for its counts, and for the one whose name ends in _c.
+#define NEXT_SMALL(name, ...) NEXT(name)
+#define NEXT_LARGE(name, ...)                                  \
+  ([](auto... counts) {                                        \
+    static const LargeCall real(#name "_c", #name);            \
+    return reinterpret_cast<decltype(&cairn_hook_##name##_c)>( \
+        real.address_for({static_cast<Word>(counts)...}));     \
+  }(__VA_ARGS__))
+
+#define FILE_TRANSFERS(P, form, C, Next, parameters, ...)                                \
+  HOOK(int, P##MPI_File_write##form##C, UNWRAP parameters) {                             \
+    const auto call = [&] { return Next(P##MPI_File_write##form, count)(__VA_ARGS__); }; \
+    return write_file("MPI_File_write" #form #C, file, count, type, false, call, call);  \
+  }                                                                                      \
+  HOOK(int, P##MPI_File_write##form##_all##C, UNWRAP parameters) {                       \
+    return write_file(                                                                   \
+        "MPI_File_write" #form "_all" #C, file, count, type, true,                       \
+        [&] { return Next(P##MPI_File_write##form##_all, count)(__VA_ARGS__); },         \
+        [&] { return Next(P##MPI_File_write##form, count)(__VA_ARGS__); });              \
+  }                                                                                      \
+  int cairn_hook_##P##MPI_File_read##form##C parameters; /* Only its type is used. */    \
+  HOOK(int, P##MPI_File_read##form##_all##C, UNWRAP parameters) {                        \
+    return read_together(                                                                \
+        "MPI_File_read" #form "_all" #C, file,                                           \
+        [&] { return Next(P##MPI_File_read##form##_all, count)(__VA_ARGS__); },          \
+        [&] { return Next(P##MPI_File_read##form, count)(__VA_ARGS__); });               \
   }
 
-#define IN_STEP(name)                                                          \
-  HOOK(int, name, MpiFile file, Word a, Word b, Word c, Word d) {              \
-    return in_step(#name, file, [&] { return NEXT(name)(file, a, b, c, d); }); \
+#define IN_STEP(name, C, Next, count)                                                    \
+  HOOK(int, name##C, MpiFile file, Word a, Word b, Word c, Word d) {                     \
+    return in_step(#name #C, file, [&] { return Next(name, count)(file, a, b, c, d); }); \
   }
 
-#define MPI_HOOKS(P)                                                                                         \
-  HOOK(int, P##MPI_Init, int* count, char*** words) {                                                        \
-    return initialise([&] { return NEXT(P##MPI_Init)(count, words); });                                      \
-  }                                                                                                          \
-  HOOK(int, P##MPI_Init_thread, int* count, char*** words, int wanted, int* given) {                         \
-    return initialise([&] { return NEXT(P##MPI_Init_thread)(count, words, wanted, given); });                \
-  }                                                                                                          \
-  HOOK(int, P##MPI_Finalize) {                                                                               \
-    return finalise([&] { return NEXT(P##MPI_Finalize)(); });                                                \
-  }                                                                                                          \
-  HOOK(int, P##MPI_Abort, Word communicator, int code) {                                                     \
-    before_leaving("MPI_Abort");                                                                             \
-    return NEXT(P##MPI_Abort)(communicator, code);                                                           \
-  }                                                                                                          \
-  HOOK(int, P##MPI_Barrier, Word communicator) {                                                             \
-    return meet_after("MPI_Barrier", communicator, [&] { return NEXT(P##MPI_Barrier)(communicator); });      \
-  }                                                                                                          \
-  HOOK(int, P##MPI_Allreduce, void* in, void* out, int count, Word type, Word operation,                     \
-       Word communicator) {                                                                                  \
-    return meet_after("MPI_Allreduce", communicator, [&] {                                                   \
-      return NEXT(P##MPI_Allreduce)(in, out, count, type, operation, communicator);                          \
-    });                                                                                                      \
-  }                                                                                                          \
-  HOOK(int, P##MPI_File_open, Word communicator, const char* path, Word mode, Word info, MpiFile* file) {    \
-    return open_mpi_file(NEXT(P##MPI_File_open), communicator, path, mode, info, file);                      \
-  }                                                                                                          \
-  HOOK(int, P##MPI_File_close, MpiFile* file) {                                                              \
-    const auto call = [&] { return NEXT(P##MPI_File_close)(file); };                                         \
-    return change_file("MPI_File_close", file == nullptr ? nullptr : *file, call, true);                     \
-  }                                                                                                          \
-  HOOK(int, P##MPI_File_sync, MpiFile file) {                                                                \
-    return change_file("MPI_File_sync", file, [&] { return NEXT(P##MPI_File_sync)(file); });                 \
-  }                                                                                                          \
-  HOOK(int, P##MPI_File_set_size, MpiFile file, Word size) {                                                 \
-    return change_file("MPI_File_set_size", file, [&] { return NEXT(P##MPI_File_set_size)(file, size); });   \
-  }                                                                                                          \
-  HOOK(int, P##MPI_File_preallocate, MpiFile file, Word size) {                                              \
-    return change_file("MPI_File_preallocate", file,                                                         \
-                       [&] { return NEXT(P##MPI_File_preallocate)(file, size); });                           \
-  }                                                                                                          \
-  IN_STEP(P##MPI_File_write_ordered)                                                                         \
-  IN_STEP(P##MPI_File_write_ordered_begin)                                                                   \
-  IN_STEP(P##MPI_File_read_ordered)                                                                          \
-  IN_STEP(P##MPI_File_read_ordered_begin)                                                                    \
-  IN_STEP(P##MPI_File_write_all_begin)                                                                       \
-  IN_STEP(P##MPI_File_write_at_all_begin)                                                                    \
-  HOOK(int, P##MPI_File_set_atomicity, MpiFile file, int atomic) {                                           \
-    return set_atomicity(file, atomic, [&] { return NEXT(P##MPI_File_set_atomicity)(file, atomic); });       \
-  }                                                                                                          \
-  FILE_TRANSFERS(P, , (MpiFile file, void* cells, int count, Word type, void* status), file, cells, count,   \
-                 type, status)                                                                               \
-  FILE_TRANSFERS(P, _at, (MpiFile file, Word at, void* cells, int count, Word type, void* status), file, at, \
+#define COUNTING_HOOKS(P, C, Next, Count)                                                               \
+  HOOK(int, P##MPI_Allreduce##C, void* in, void* out, Count count, Word type, Word operation,           \
+       Word communicator) {                                                                             \
+    return meet_after("MPI_Allreduce" #C, communicator, [&] {                                           \
+      return Next(P##MPI_Allreduce, count)(in, out, count, type, operation, communicator);              \
+    });                                                                                                 \
+  }                                                                                                     \
+  IN_STEP(P##MPI_File_write_ordered, C, Next, b)                                                        \
+  IN_STEP(P##MPI_File_write_ordered_begin, C, Next, b)                                                  \
+  IN_STEP(P##MPI_File_read_ordered, C, Next, b)                                                         \
+  IN_STEP(P##MPI_File_read_ordered_begin, C, Next, b)                                                   \
+  IN_STEP(P##MPI_File_write_all_begin, C, Next, b)                                                      \
+  IN_STEP(P##MPI_File_write_at_all_begin, C, Next, c)                                                   \
+  FILE_TRANSFERS(P, , C, Next, (MpiFile file, void* cells, Count count, Word type, void* status), file, \
+                 cells, count, type, status)                                                            \
+  FILE_TRANSFERS(P, _at, C, Next,                                                                       \
+                 (MpiFile file, Word at, void* cells, Count count, Word type, void* status), file, at,  \
                  cells, count, type, status)
+
+#define MPI_HOOKS(P)                                                                                       \
+  HOOK(int, P##MPI_Init, int* count, char*** words) {                                                      \
+    return initialise([&] { return NEXT(P##MPI_Init)(count, words); });                                    \
+  }                                                                                                        \
+  HOOK(int, P##MPI_Init_thread, int* count, char*** words, int wanted, int* given) {                       \
+    return initialise([&] { return NEXT(P##MPI_Init_thread)(count, words, wanted, given); }, given);       \
+  }                                                                                                        \
+  HOOK(int, P##MPI_Finalize) {                                                                             \
+    return finalise([&] { return NEXT(P##MPI_Finalize)(); });                                              \
+  }                                                                                                        \
+  HOOK(int, P##MPI_Abort, Word communicator, int code) {                                                   \
+    before_leaving("MPI_Abort");                                                                           \
+    return NEXT(P##MPI_Abort)(communicator, code);                                                         \
+  }                                                                                                        \
+  HOOK(int, P##MPI_Barrier, Word communicator) {                                                           \
+    return meet_after("MPI_Barrier", communicator, [&] { return NEXT(P##MPI_Barrier)(communicator); });    \
+  }                                                                                                        \
+  HOOK(int, P##MPI_File_open, Word communicator, const char* path, Word mode, Word info, MpiFile* file) {  \
+    return open_mpi_file(NEXT(P##MPI_File_open), communicator, path, mode, info, file);                    \
+  }                                                                                                        \
+  HOOK(int, P##MPI_File_close, MpiFile* file) {                                                            \
+    const auto call = [&] { return NEXT(P##MPI_File_close)(file); };                                       \
+    return change_file("MPI_File_close", file == nullptr ? nullptr : *file, call, true);                   \
+  }                                                                                                        \
+  HOOK(int, P##MPI_File_sync, MpiFile file) {                                                              \
+    return change_file("MPI_File_sync", file, [&] { return NEXT(P##MPI_File_sync)(file); });               \
+  }                                                                                                        \
+  HOOK(int, P##MPI_File_set_size, MpiFile file, Word size) {                                               \
+    return change_file("MPI_File_set_size", file, [&] { return NEXT(P##MPI_File_set_size)(file, size); }); \
+  }                                                                                                        \
+  HOOK(int, P##MPI_File_preallocate, MpiFile file, Word size) {                                            \
+    return change_file("MPI_File_preallocate", file,                                                       \
+                       [&] { return NEXT(P##MPI_File_preallocate)(file, size); });                         \
+  }                                                                                                        \
+  HOOK(int, P##MPI_File_set_atomicity, MpiFile file, int atomic) {                                         \
+    return set_atomicity(file, atomic, [&] { return NEXT(P##MPI_File_set_atomicity)(file, atomic); });     \
+  }                                                                                                        \
+  COUNTING_HOOKS(P, , NEXT_SMALL, int)                                                                     \
+  COUNTING_HOOKS(P, _c, NEXT_LARGE, std::int64_t)
 
 // None of these has over thirteen arguments. The words that a caller has not given are passed on, and never
 // used.
-#define SIGNAL_AS(name, when)                                                                             \
-  HOOK(int, name, Word a, Word b, Word c, Word d, Word e, Word f, Word g, Word h, Word i, Word j, Word k, \
-       Word l, Word m) {                                                                                  \
-    if (when) before_signal(#name);                                                                       \
-    return NEXT(name)(a, b, c, d, e, f, g, h, i, j, k, l, m);                                             \
+#define SIGNAL_AS(name, C, Next, when, ...)                                                                  \
+  HOOK(int, name##C, Word a, Word b, Word c, Word d, Word e, Word f, Word g, Word h, Word i, Word j, Word k, \
+       Word l, Word m) {                                                                                     \
+    if (when) before_signal(#name #C);                                                                       \
+    return Next(name, __VA_ARGS__)(a, b, c, d, e, f, g, h, i, j, k, l, m);                                   \
   }
-#define SIGNAL(name) SIGNAL_AS(MPI_##name, true) SIGNAL_AS(PMPI_##name, true)
+// The letters after a name are its counts, and give it a hook with _c. Nothing could stand in for one that
+// takes arrays of counts.
+#define SIGNAL_FORMS(name, when, ...) \
+  SIGNAL_AS(name, , NEXT_SMALL, when) __VA_OPT__(SIGNAL_AS(name, _c, NEXT_LARGE, when, __VA_ARGS__))
+#define SIGNAL(name, ...) \
+  SIGNAL_FORMS(MPI_##name, true, __VA_ARGS__) SIGNAL_FORMS(PMPI_##name, true, __VA_ARGS__)
 // These seldom order ranks, so only a shared file pays for them. A receive ends a synchronous send.
-#define RARE_SIGNAL(name) \
-  SIGNAL_AS(MPI_##name, has_unposted_writes) SIGNAL_AS(PMPI_##name, has_unposted_writes)
+#define RARE_SIGNAL(name, ...)                               \
+  SIGNAL_FORMS(MPI_##name, has_unposted_writes, __VA_ARGS__) \
+  SIGNAL_FORMS(PMPI_##name, has_unposted_writes, __VA_ARGS__)
 
 // Fortran's bindings call the names with a P.
 MPI_HOOKS()
 MPI_HOOKS(P)
-SIGNAL(Send)
-SIGNAL(Bsend)
-SIGNAL(Rsend)
-SIGNAL(Ssend)
-SIGNAL(Isend)
-SIGNAL(Issend)
-SIGNAL(Sendrecv)
-SIGNAL(Sendrecv_replace)
+SIGNAL(Send, b)
+SIGNAL(Bsend, b)
+SIGNAL(Rsend, b)
+SIGNAL(Ssend, b)
+SIGNAL(Isend, b)
+SIGNAL(Issend, b)
+SIGNAL(Sendrecv, b, g)
+SIGNAL(Sendrecv_replace, b)
 SIGNAL(Start)
 SIGNAL(Startall)
-SIGNAL(Bcast)
-SIGNAL(Gather)
+SIGNAL(Bcast, b)
+SIGNAL(Gather, b, e)
 SIGNAL(Gatherv)
-SIGNAL(Scatter)
+SIGNAL(Scatter, b, e)
 SIGNAL(Scatterv)
-SIGNAL(Allgather)
+SIGNAL(Allgather, b, e)
 SIGNAL(Allgatherv)
-SIGNAL(Alltoall)
+SIGNAL(Alltoall, b, e)
 SIGNAL(Alltoallv)
-SIGNAL(Reduce)
+SIGNAL(Reduce, c)
 SIGNAL(Reduce_scatter)
-SIGNAL(Scan)
-SIGNAL(Exscan)
+SIGNAL(Scan, c)
+SIGNAL(Exscan, c)
 SIGNAL(Ibarrier)
-SIGNAL(Ibcast)
-SIGNAL(Iallreduce)
+SIGNAL(Ibcast, b)
+SIGNAL(Iallreduce, c)
 SIGNAL(Win_fence)
-RARE_SIGNAL(Ibsend)
-RARE_SIGNAL(Irsend)
+RARE_SIGNAL(Ibsend, b)
+RARE_SIGNAL(Irsend, b)
 RARE_SIGNAL(Alltoallw)
-RARE_SIGNAL(Reduce_scatter_block)
-RARE_SIGNAL(Igather)
+RARE_SIGNAL(Reduce_scatter_block, c)
+RARE_SIGNAL(Igather, b, e)
 RARE_SIGNAL(Igatherv)
-RARE_SIGNAL(Iscatter)
+RARE_SIGNAL(Iscatter, b, e)
 RARE_SIGNAL(Iscatterv)
-RARE_SIGNAL(Iallgather)
+RARE_SIGNAL(Iallgather, b, e)
 RARE_SIGNAL(Iallgatherv)
-RARE_SIGNAL(Ialltoall)
+RARE_SIGNAL(Ialltoall, b, e)
 RARE_SIGNAL(Ialltoallv)
 RARE_SIGNAL(Ialltoallw)
-RARE_SIGNAL(Ireduce)
+RARE_SIGNAL(Ireduce, c)
 RARE_SIGNAL(Ireduce_scatter)
-RARE_SIGNAL(Ireduce_scatter_block)
-RARE_SIGNAL(Iscan)
-RARE_SIGNAL(Iexscan)
-RARE_SIGNAL(Neighbor_allgather)
+RARE_SIGNAL(Ireduce_scatter_block, c)
+RARE_SIGNAL(Iscan, c)
+RARE_SIGNAL(Iexscan, c)
+RARE_SIGNAL(Neighbor_allgather, b, e)
 RARE_SIGNAL(Neighbor_allgatherv)
-RARE_SIGNAL(Neighbor_alltoall)
+RARE_SIGNAL(Neighbor_alltoall, b, e)
 RARE_SIGNAL(Neighbor_alltoallv)
 RARE_SIGNAL(Neighbor_alltoallw)
-RARE_SIGNAL(Ineighbor_allgather)
+RARE_SIGNAL(Ineighbor_allgather, b, e)
 RARE_SIGNAL(Ineighbor_allgatherv)
-RARE_SIGNAL(Ineighbor_alltoall)
+RARE_SIGNAL(Ineighbor_alltoall, b, e)
 RARE_SIGNAL(Ineighbor_alltoallv)
 RARE_SIGNAL(Ineighbor_alltoallw)
 RARE_SIGNAL(Comm_dup)
@@ -459,18 +505,18 @@ RARE_SIGNAL(Win_complete)
 RARE_SIGNAL(Win_unlock)
 RARE_SIGNAL(Win_unlock_all)
 RARE_SIGNAL(Win_sync)
-RARE_SIGNAL(Put)
-RARE_SIGNAL(Rput)
-RARE_SIGNAL(Accumulate)
-RARE_SIGNAL(Raccumulate)
-RARE_SIGNAL(Get_accumulate)
-RARE_SIGNAL(Rget_accumulate)
+RARE_SIGNAL(Put, b, f)
+RARE_SIGNAL(Rput, b, f)
+RARE_SIGNAL(Accumulate, b, f)
+RARE_SIGNAL(Raccumulate, b, f)
+RARE_SIGNAL(Get_accumulate, b, e, i)
+RARE_SIGNAL(Rget_accumulate, b, e, i)
 RARE_SIGNAL(Fetch_and_op)
 RARE_SIGNAL(Compare_and_swap)
-RARE_SIGNAL(Recv)
-RARE_SIGNAL(Irecv)
-RARE_SIGNAL(Mrecv)
-RARE_SIGNAL(Imrecv)
+RARE_SIGNAL(Recv, b)
+RARE_SIGNAL(Irecv, b)
+RARE_SIGNAL(Mrecv, b)
+RARE_SIGNAL(Imrecv, b)
 RARE_SIGNAL(Mprobe)
 RARE_SIGNAL(Improbe)
 

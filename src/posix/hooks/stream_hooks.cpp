@@ -24,22 +24,42 @@ int flags_of(std::string_view mode) {
   return making | (has('+') ? O_RDWR : making != 0 ? O_WRONLY : O_RDONLY) | (has('x') ? O_EXCL : 0);
 }
 
-int descriptor_in(void* cookie) { return static_cast<int>(reinterpret_cast<std::intptr_t>(cookie)); }
+struct Cookie {
+  int descriptor;
+  FILE* stream = nullptr;
+};
+
+int descriptor_in(void* cookie) { return static_cast<Cookie*>(cookie)->descriptor; }
+
+constinit std::atomic<bool> program_is_exiting = false;
+[[gnu::destructor]] void note_program_exit() { program_is_exiting = true; }
+
+ssize_t write_for_stream(void* cookie, const char* bytes, size_t size) {
+  // glibc advances this note of the position only for its own files, and an fseek that flushes goes by it.
+  static_cast<Cookie*>(cookie)->stream->_offset = -1;
+  return std::max<ssize_t>(0, ::write(descriptor_in(cookie), bytes, size));
+}
+
+int seek_for_stream(void* cookie, off64_t* at, int from) {
+  // exit seeks back over what each open stream has read ahead.
+  if (program_is_exiting && !job_runs()) return -1;
+  *at = ::lseek(descriptor_in(cookie), *at, from);
+  return *at < 0 ? -1 : 0;
+}
 
 FILE* stream_on(int descriptor, const char* mode) {
   const cookie_io_functions_t calls{
       [](void* cookie, char* into, size_t size) { return ::read(descriptor_in(cookie), into, size); },
-      [](void* cookie, const char* bytes, size_t size) {
-        return std::max<ssize_t>(0, ::write(descriptor_in(cookie), bytes, size));
-      },
-      [](void* cookie, off64_t* at, int from) {
-        *at = ::lseek(descriptor_in(cookie), *at, from);
-        return *at < 0 ? -1 : 0;
-      },
-      [](void* cookie) { return ::close(descriptor_in(cookie)); }};
-  // NOLINTNEXTLINE(performance-no-int-to-ptr): it is never followed.
-  FILE* stream = ::fopencookie(reinterpret_cast<void*>(std::intptr_t{descriptor}), mode, calls);
+      write_for_stream, seek_for_stream,
+      [](void* cookie) {
+        return ::close(std::unique_ptr<Cookie>(static_cast<Cookie*>(cookie))->descriptor);
+      }};
+  // Unlike fopen, it overlooks the plus in a mode such as "wt+".
+  const char plain_mode[] = {*mode, (flags_of(mode) & O_ACCMODE) == O_RDWR ? '+' : '\0', '\0'};
+  auto cookie = std::make_unique<Cookie>(descriptor);
+  FILE* stream = ::fopencookie(cookie.get(), plain_mode, calls);
   if (stream == nullptr) return nullptr;
+  cookie.release()->stream = stream;
   stream->_fileno = descriptor;
   if ((flags_of(mode) & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND)) ::lseek(descriptor, 0, SEEK_END);
   return stream;
@@ -112,12 +132,18 @@ HOOK(int, fclose, FILE* stream) {
     check_wide_call(#name, stream);               \
     return REAL(name)(UNWRAP arguments);          \
   }
-WIDE(wint_t, fgetwc, (FILE * stream), (stream))
-WIDE(wint_t, getwc, (FILE * stream), (stream))
-WIDE(wchar_t*, fgetws, (wchar_t * into, int size, FILE* stream), (into, size, stream))
-WIDE(wint_t, fputwc, (wchar_t letter, FILE* stream), (letter, stream))
-WIDE(wint_t, putwc, (wchar_t letter, FILE* stream), (letter, stream))
-WIDE(int, fputws, (const wchar_t* text, FILE* stream), (text, stream))
+#define WIDE_TRANSFERS(form)                                                                   \
+  WIDE(wint_t, fgetwc##form, (FILE * stream), (stream))                                        \
+  WIDE(wint_t, getwc##form, (FILE * stream), (stream))                                         \
+  WIDE(wchar_t*, fgetws##form, (wchar_t * into, int size, FILE* stream), (into, size, stream)) \
+  WIDE(wchar_t*, __fgetws##form##_chk, (wchar_t * into, size_t room, int size, FILE* stream),  \
+       (into, room, size, stream))                                                             \
+  WIDE(wint_t, fputwc##form, (wchar_t letter, FILE * stream), (letter, stream))                \
+  WIDE(wint_t, putwc##form, (wchar_t letter, FILE * stream), (letter, stream))                 \
+  WIDE(int, fputws##form, (const wchar_t* text, FILE* stream), (text, stream))
+WIDE_TRANSFERS()
+WIDE_TRANSFERS(_unlocked)
+WIDE(wint_t, ungetwc, (wint_t letter, FILE* stream), (letter, stream))
 WIDE(int, vfwprintf, (FILE * stream, const wchar_t* format, va_list rest), (stream, format, rest))
 WIDE(int, __vfwprintf_chk, (FILE * stream, int level, const wchar_t* format, va_list rest),
      (stream, level, format, rest))
