@@ -131,3 +131,56 @@ A program of three lines, in which two threads compile those two expressions, ga
 
 A suppression would have hidden it, as would compiling both before any thread starts. Neither text needs an expression, so both are now read with `sscanf`.
 The library has one expression left, for a message about bad TOML, and compiles it once.
+
+## The code that 0.5.0 added
+
+A tester (a model) that wrote none of it read it in the same way, and ran each doubt about `cairn exec` with and without Cairn.
+
+| Part | Compared with |
+|---|---|
+| The C library | glibc's `iofopncook.c` and `pthread_detach.c`, and a running 2.36: 80 random series of 100 stdio calls in each of five modes |
+| MPI | The headers of MPICH 4.0.2 and Open MPI 4.1, mpi4py at `0cab1e7d`, and runs on OMPIO and both ROMIOs |
+| FUSE | `fuse_lowlevel.h` of 3.14, and a running kernel |
+| S3 | The text on `DeleteObjects` in AWS's SDKs. Nothing was sent to AWS |
+| intel-ipsec-mb 1.3, ISA-L | Runs with each buffer against an unmapped page, as no sanitizer sees their assembly |
+| Device arrays | Excerpts of the CUDA Array Interface 3 and of CuPy's pull request 4357, and PyTorch's `__cuda_array_interface__`. No GPU was used |
+| The spool, the host's sockets, the TLS handshake | `open(2)` on direct I/O. Otherwise only Cairn's side was read |
+
+### Fixed
+
+| The dependency | What happened | Now |
+|---|---|---|
+| `pthread_detach` reads a thread that may have gone | [A crash](bugs/a-writer-crashed-once.md) | The thread waits for it |
+| A stream from `fopencookie` does not advance its note of the position as it writes | **Wrong bytes were committed.** In mode `w+`, a write between a seek back and an `fseek(SEEK_CUR)` was not counted, as when a header's fields are filled in. 26 of 160 files differed | Each write voids that note |
+| `fopencookie` sees a plus only in second place, or after `b` | A stream of mode `wt+` could not read, nor one of `rt+` write | It gets a plain mode |
+| `exit` seeks back over a stream's unread buffer | A program that left a partly read checkpoint open exited with 4 | That seek does nothing |
+| Such a stream has no room for wide characters | A fortified `fgetws` and `ungetwc` crashed | Refused like the other wide calls, as are the `_unlocked` forms |
+| MPI 4 has a second form of each call with a count, such as `MPI_File_write_at_all_c`. Today's mpi4py always prefers it | **Wrong bytes were committed:** that write waited for no rank, so a slow one took another's bytes for the file's old size. `MPI_Allreduce_c` was no meeting | They have hooks |
+| With `MPI_THREAD_SERIALIZED`, any thread may make a collective call, as under `omp single` | Some ranks held a meeting and others did not, so the job hung | At that level every thread holds meetings |
+| A consumer must wait for the array's `stream` | Only the streams of the memory's own device were awaited | That one too, unless it is a default stream |
+| PyTorch's interface leaves out a tensor's flags for conjugation and negation | `x.conj()` would be saved as `x` | Refused |
+
+The first plan for the `_c` forms was to pass them on like any other. But mpi4py's portable builds test whether such a name exists, so a hook alone would have
+broken them on Open MPI 4, which has none. There the hook calls the form with ints.
+
+### Matched
+
+| Part | Checked |
+|---|---|
+| MPI-IO | The same bytes as a plain run for nonblocking and split collectives, shared pointers, `external32`, preallocation, and the modes `APPEND`, `EXCL`, `SEQUENTIAL` and `DELETE_ON_CLOSE`; a close from an attribute's callback in `MPI_Finalize`. One of these 21 runs failed without Cairn too, and was left out |
+| stdio | Modes `w`, `a` and `a+`, with no buffer, a small one and the usual one |
+| FUSE | Counts of lookups, also when a reply fails; a read is short only at the end; a listing goes on by name |
+| S3 | A batch has 250 keys of the 1,000 allowed, and only those under `Deleted` count, so an error inside a 200 is harmless. A range's place is taken from `Content-Range`. There are no multipart uploads |
+| AES-GCM with VAES, CRC32C | No access beyond either end, at 5,000 lengths up to a record's |
+
+Wrong guess: that the mount's `EINTR` would become SIGBUS in a program that waits for a mapped page. With `MADV_RANDOM`, paused nodes and a signal every 100 ms for
+over 10 s, the program waited and got the right byte. Only Linux 7.3 was tried.
+
+### Left open
+
+- Under `cairn exec`, calls that take a path use `malloc`, so one in a signal handler can hang. A timer of 200 µs showed it.
+- With `MPI_THREAD_MULTIPLE`, a job still hangs if only some ranks make a barrier in the thread that called `MPI_Init`.
+- The `_c` forms that take arrays of counts, such as `MPI_Gatherv_c`, and those that make windows have no hook. They do not tell other ranks how far a file has been written.
+- AWS's text demands `Content-MD5` for a batch of deletions, and Cairn sends a CRC32C. A server that insists gets a request for each key, which is only slower.
+- `open(2)` warns against a fork during direct I/O. The spool's checksums would then fail the version. This was not staged.
+- A spool needs `O_TMPFILE` and `fallocate` of its file system.
