@@ -25,9 +25,17 @@ or a mended log loses none.
 **A trap.** After a gap, a reader takes the first version that is persisted as proof that no higher one is missing. A late version would break that: with 3 in the
 gap and 1 persisted after it, the reader would have called 1 the newest. So the entry that persists a late version still has its place, and such a version proves nothing.
 
-**When a version counts as unreadable.** A share that fails only says "unavailable", whether the buffer or the archive was at fault. Passing is safe at any time, but scripts
-persist the newest version and then count on the older ones, so it should be rare. A version gives way if a share says that data is lost, or if nodes are down and a
-try has failed that began after a later version had drained, which shows that the archive works. The first rule was "has failed twice". With one node down, that would have let versions pass each other at the end of any outage.
+**When a version counts as unreadable.** Passing is safe at any time, but scripts persist the newest version and then count on the older ones, so it must be rare.
+At first a failed share said only "unavailable", whether the buffer or the archive was at fault, and the coordinator guessed.
+
+| Rule, besides a share that finds data lost | Fault |
+|---|---|
+| It has failed twice, and a node is down | Versions pass each other at the end of any outage |
+| A try has failed that began after a later version had drained | So does one whose own uploads fail |
+| The same with two nodes down | The same, more rarely |
+| **The share says that its read failed, and which nodes were down.** That must be several, the same twice in a row, and all must still be down | |
+
+Such a read also ends its upload at once, where it used to be repeated for 10 s. Behind three unreadable versions of 72 packs, a fourth was persisted after 8.6 s in place of 86, in single runs on a loaded machine.
 
 ## What a tester (a model) found
 
@@ -38,4 +46,3 @@ Three places still took a run to be persisted in order:
 - With `reuse`, the unreadable version went on lending, and every later one was aborted.
 
 `verify`, `ls`, `get` and `restore` of the archive alone say "unavailable". Gaps, mended logs, retention, sweeps and `mount` were only read, and showed no fault.
-A version passed three dead nodes 21 s after its commit.

@@ -427,6 +427,8 @@ void Oracle::published(Incarnation incarnation, const commit::LogPayload& payloa
           record.state == State::lost || gone_for_good(record.txn) || world_.tiers.segment(number).archived,
           "P1: {} is published before its data", name_of(record));
     }
+    if (record.state == State::persisted && !logged_.contains(record.txn))
+      check_passed(books_[incarnation], record);
     const bool takes = record.state == State::pruned && !gone_for_good(record.txn);
     logged_[record.txn] = record;
     std::optional<VersionId> newest;
@@ -435,6 +437,20 @@ void Oracle::published(Incarnation incarnation, const commit::LogPayload& payloa
         newest = std::max(newest, std::optional(other.version));
     }
     demand(!newest || newest > record.version, "P3: the archive's newest goes back from {}", name_of(record));
+  }
+}
+
+void Oracle::check_passed(const Book& book, const Record& persisted) {
+  for (const auto& [txn, older] : book.records) {
+    if (older.run != persisted.run || older.version >= persisted.version || older.state != State::committed ||
+        logged_.contains(txn))
+      continue;
+    const Record* cause = &older;
+    while (!unread_.contains(cause->txn) && cause->base && book.records.contains(cause->base->txn))
+      cause = &book.records.at(cause->base->txn);
+    demand(unread_.contains(cause->txn), "{} is persisted before {}, which no drain has failed to read",
+           name_of(persisted), name_of(older));
+    ++world_.counts["versions passed"];
   }
 }
 

@@ -25,6 +25,8 @@ class Oracle {
   void recovering() const;
   void founding(Incarnation incarnation, const std::vector<commit::NodeInventory>& testimonies);
 
+  /// A drain fails to read the version.
+  void unread(TxnId txn) { unread_.insert(txn); }
   /// A sweep deletes the segment from the archive.
   void deleting(SegmentNumber number);
   /// A sweep spares what that index needs.
@@ -94,6 +96,7 @@ class Oracle {
   void take_prune(Book& book, const commit::Record& record);
   void take_removal(Book& book, const std::string& run, bool removing);
   void take_members(Book& book, const Membership& members);
+  void check_passed(const Book& book, const commit::Record& persisted);
   void check_racks(const commit::Record& record);
   void take_owner(Book& book, const std::string& run, const std::string& owner);
   void take_founding(Book& book, Incarnation incarnation);
@@ -109,6 +112,7 @@ class Oracle {
   std::map<TxnId, std::set<NodeId>> shunned_;  ///< The nodes that were leaving or retired when it opened.
   std::set<std::pair<Term, NodeId>> offices_;
   std::set<TxnId> given_up_;
+  std::set<TxnId> unread_;
   std::map<TxnId, std::vector<format::FrameRef>> decided_;  ///< The roots that coordinators tried to commit.
   std::set<commit::PartyId> authors_;
   std::set<commit::PartyId> told_unsaved_;

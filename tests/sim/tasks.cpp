@@ -176,7 +176,11 @@ class Work : public std::enable_shared_from_this<Work> {
       return {};
     Tiers& tiers = world_.tiers;
     const Index& index = tiers.index(task.portion.root);
-    if (const Errc code = read(index.segments.back()); code != Errc::ok) return failed(code, "no index");
+    const auto unread = [&](Errc code) {
+      world_.oracle.unread(task.portion.root.segment.id.pack.txn);
+      return TaskResult{.status = {code, "a segment cannot be read"}, .unread_without = map().down_nodes()};
+    };
+    if (const Errc code = read(index.segments.back()); code != Errc::ok) return unread(code);
     commit::DrainShare share(task);
     for (const SegmentNumber number : index.segments) {
       if (in_stretch(task.portion, number)) share.add(tiers.segment(number).ref);
@@ -184,7 +188,7 @@ class Work : public std::enable_shared_from_this<Work> {
     for (const commit::Pack& pack : share.finish()) {
       const SegmentNumber number = pack.front().id.pack.number;  // Here each segment is a pack.
       if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
-      if (const Errc code = read(number); code != Errc::ok) return failed(code, "a segment cannot be read");
+      if (const Errc code = read(number); code != Errc::ok) return unread(code);
       if (!world_.calm && !world_.plan.single_failure && world_.random.percent(3)) return land_late(number);
       if (!std::exchange(tiers.segment(number).archived, true))
         node_.sent_bytes += tiers.segment(number).ref.length;

@@ -1,9 +1,11 @@
 """A version that the buffer cannot give holds up no later one, and the archive's log keeps its place."""
 
+from pathlib import Path
+
 import pytest
-from faults.cluster import Cluster
-from support import (UNAVAILABLE, MiB, Start, block, check, content, info, members, put, stopped,
-                     wait_state, whole_status)
+from faults.cluster import Cluster, wait_for
+from support import (UNAVAILABLE, MiB, Start, block, check, content, info, keep_unpersisted, members, put,
+                     stopped, wait_state, whole_status)
 
 NODES = range(9)
 SIZE = 8 * MiB  # It has a shard on every node.
@@ -62,6 +64,30 @@ def test_more_unreadable_versions_than_drain_at_once_are_passed(start: Start) ->
     put(cluster, "r", 6, SIZE)
     cluster.set_archive("clear=1")
     cluster.run("persist", "r", 6)
+
+
+def test_failing_uploads_let_none_pass_though_nodes_are_down(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = start("--nodes", 7, "--capacity", "512MiB", "--archive", archive)
+    cluster.kill(*[node for node in range(7) if node not in members(cluster)][:2])
+    away = archive.rename(tmp_path / "away")
+    put(cluster, "r", 1, MiB)
+    [blocker] = keep_unpersisted(cluster, away)
+    blocker.unlink()
+    blocker.symlink_to("nowhere")  # That is "unavailable", as a failed read is.
+    away.rename(archive)
+    put(cluster, "r", 2, MiB)
+    wait_for("the later version's packs", lambda: len(list(archive.glob("data/*"))) > 1)
+
+    def failures() -> int:
+        return sum(log.read_text().count("drain failed") for log in cluster.dir.glob("logs/node-*"))
+
+    before = failures()
+    wait_for("three more tries", lambda: failures() >= before + 3)
+    assert info(cluster, "r", 2)["state"] == "committed"
+    (archive / "data" / blocker.name).unlink()
+    cluster.run("persist", "r", 2)
+    assert states_alone(cluster) == ["persisted"] * 2
 
 
 def test_a_new_coordinator_lets_versions_pass_too(start: Start) -> None:

@@ -139,6 +139,7 @@ void Spread::collect(Lane& lane, Millis now) {
   }
   const TaskResult& result = *lane.task->result();
   lane.trouble = result.status;
+  lane.unread_before = std::exchange(lane.unread_without, result.unread_without) == result.unread_without;
   lane.retry_at = now + (result.status.code == Errc::lost ? timing::repair_retry : timing::task_retry);
   if (result.status.ok()) {
     ++done_;
@@ -173,6 +174,14 @@ void Spread::release() {
   for (const Lane& lane : lanes_) {
     if (lane.task) lane.task->release();
   }
+}
+
+// Every committed version can be read without any one node, and one failure may be the reader's own.
+bool Spread::cannot_read(const ClusterMap& map) const {
+  return std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return lane.unread_before && lane.unread_without.size() > 1 &&
+           std::ranges::none_of(lane.unread_without, [&](NodeId node) { return map.up(node); });
+  });
 }
 
 Status Spread::trouble() const {

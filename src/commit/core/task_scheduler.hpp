@@ -96,6 +96,12 @@ class Spread {
   bool has_failed_with(Errc code) const {
     return std::ranges::any_of(lanes_, [code](const Lane& lane) { return lane.trouble.code == code; });
   }
+  /// Whether the last try of some share of a drain could not read it.
+  bool failed_to_read() const {
+    return std::ranges::any_of(lanes_, [](const Lane& lane) { return !lane.unread_without.empty(); });
+  }
+  /// The same twice in a row, for want of nodes that are all still down.
+  bool cannot_read(const ClusterMap& map) const;
   std::vector<Holding> holdings() const { return holdings_.joined(); }
   const PackFindings& findings() const { return findings_; }
 
@@ -106,6 +112,8 @@ class Spread {
     TaskScheduler::Handle task;
     std::optional<NodeId> node;  ///< Where each is tried first.
     Status trouble;
+    std::vector<NodeId> unread_without;  ///< Of the last result.
+    bool unread_before = false;          ///< The one before it had the same.
     Millis retry_at{0};
     bool drains = false;
     std::uint32_t piece = 0;

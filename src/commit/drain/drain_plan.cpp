@@ -132,7 +132,6 @@ void DrainPlan::drain_data(bool repairing) {
   std::erase_if(draining_, [&](const auto& entry) { return settled(entry.first); });
   std::erase_if(drained_, settled);
   std::erase_if(unwhole_, settled);
-  std::erase_if(failing_, settled);
   std::erase_if(*begun_, settled);
   std::erase_if(held_, [this](TxnId txn) { return !draining_.contains(txn); });
   giving_way_ = giving_way(state_.ledger, unreadable());
@@ -149,7 +148,7 @@ void DrainPlan::drain_data(bool repairing) {
   // An archive that takes uploads only to reject them would keep the links full, just when the buffer has the
   // only copy.
   const Millis rest = repairing && meter_.wasteful() ? timing::drain_gives_way : 0ms;
-  // Those that fail may all be unreadable, which only a later one's success can show.
+  // Those that fail may all be unreadable, which takes each of them many seconds to show.
   const bool tries_more = draining_.size() >= most_draining && draining_.size() < most_tried_drains &&
                           state_.roster.map().down_nodes().size() > 1;
   std::map<std::string_view, Lane> lanes;
@@ -224,15 +223,17 @@ std::uint64_t DrainPlan::sent_beside(const std::string& run, std::uint64_t bytes
 
 void DrainPlan::start_draining(const Record& record, bool held) {
   if (held) held_.insert(record.txn);
-  // By share, whether its last try began while a later version was waiting for this one.
-  using Tried = std::map<std::pair<std::uint32_t, std::uint32_t>, bool>;
+  using Tried = std::set<std::pair<std::uint32_t, std::uint32_t>>;
   const auto make = [this, txn = record.txn, fresh = begun_->insert(record.txn).second, doubted = false,
                      tried = Tried()](const Portion& portion) mutable {
-    const auto [awaited, untried] = tried.try_emplace({portion.stretch.number, portion.part});
-    if (std::exchange(awaited->second, is_awaited(txn))) failing_.insert(txn);
+    const bool untried = tried.emplace(portion.stretch.number, portion.part).second;
     const auto spread = draining_.find(txn);
     doubted |= spread != draining_.end() && spread->second.has_failed_with(Errc::corrupt);
     const std::string& run = state_.ledger.at(txn).run;
+    // Ahead of later versions, its endless tries would keep all of the nodes' uploads.
+    const std::uint64_t order = spread != draining_.end() && spread->second.failed_to_read()
+                                    ? state_.ledger.unpersisted().rbegin()->first
+                                    : state_.ledger.at(txn).order;
     return DrainTask{.portion = {.root = portion.root, .stretch = portion.stretch},
                      .share = portion.part,
                      .shares = portion.parts,
@@ -240,7 +241,8 @@ void DrainPlan::start_draining(const Record& record, bool held) {
                      .first_try = (fresh && untried) || doubted,
                      .log_end = state_.ledger.cluster().log_position,
                      .lane = std::hash<std::string>()(run),
-                     .beside = sent_beside(run, 1) > 0};
+                     .beside = sent_beside(run, 1) > 0,
+                     .order = order};
   };
   // A node starts only four uploads at first, and each rank has a pack however little it wrote.
   const std::size_t nodes = 1 + record.totals.stored_bytes / (16 * MiB) + record.ranks / 3;
@@ -248,22 +250,10 @@ void DrainPlan::start_draining(const Record& record, bool held) {
                         std::min(nodes, state_.roster.up_nodes().size()), make);
 }
 
-bool DrainPlan::is_awaited(TxnId txn) const {
-  const Record& record = state_.ledger.at(txn);
-  return std::ranges::any_of(drained_, [&](TxnId drained) {
-    const Record& later = state_.ledger.at(drained);
-    return later.version > record.version && later.run == record.run;
-  });
-}
-
 std::set<TxnId> DrainPlan::unreadable() const {
   std::set<TxnId> txns;
-  // Every committed version can be read without any one node.
-  const bool nodes_are_down = !failing_.empty() && state_.roster.map().down_nodes().size() > 1;
   for (const auto& [txn, spread] : draining_) {
-    if (spread.has_failed_with(Errc::lost) ||
-        (nodes_are_down && failing_.contains(txn) && spread.has_failed_with(Errc::unavailable)))
-      txns.insert(txn);
+    if (spread.has_failed_with(Errc::lost) || spread.cannot_read(state_.roster.map())) txns.insert(txn);
   }
   return txns;
 }

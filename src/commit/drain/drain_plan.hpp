@@ -45,7 +45,6 @@ class DrainPlan {
   void start_draining(const Record& record, bool held);
   std::uint64_t sent_beside(const std::string& run, std::uint64_t bytes) const;
   std::vector<const Record*> next_to_drain() const;
-  bool is_awaited(TxnId txn) const;
   std::set<TxnId> unreadable() const;
   void check_borrowed();
   void start_publishing();
@@ -55,7 +54,6 @@ class DrainPlan {
   std::map<TxnId, Spread> draining_;
   std::set<TxnId> held_;  ///< Those of them that may not upload yet.
   std::set<TxnId> drained_;
-  std::set<TxnId> failing_;     ///< A share of each has failed since the archive took a later version.
   std::set<TxnId> giving_way_;  ///< See overtaking.hpp.
   /// The unpersisted versions of which some packs may be in the archive. Empty before the first advance.
   std::optional<std::set<TxnId>> begun_;

@@ -243,8 +243,9 @@ struct DrainTask {
   /// Of the share's packs, it takes that one and every `pieces`th after it.
   std::uint32_t piece = 0;
   std::uint32_t pieces = 1;
-  std::uint64_t lane = 0;  ///< The same for a run's versions. Lanes share a node's uploads equally.
-  bool beside = false;     ///< Another run's version is draining, and may have all of those uploads.
+  std::uint64_t lane = 0;   ///< The same for a run's versions. Lanes share a node's uploads equally.
+  bool beside = false;      ///< Another run's version is draining, and may have all of those uploads.
+  std::uint64_t order = 0;  ///< In a lane, the packs with the lowest start first. See Record::order.
 };
 
 /// Appends the records to the archive's log, at or after `position`.
@@ -360,6 +361,8 @@ struct TaskResult {
   std::set<Fence> fences;              ///< Publish: the same.
   std::optional<Ancestors> ancestors;  ///< Audit: if they were asked for, and the log is that catalog's.
   std::uint64_t edition = 0;  ///< Publish: the highest of a lasting key in entries that it had to pass.
+  /// Drain: it failed to read the version, not to upload it, and these nodes were down.
+  std::vector<NodeId> unread_without;
 };
 
 struct Announce {

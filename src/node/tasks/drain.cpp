@@ -16,6 +16,24 @@ constexpr std::uint64_t swallowed_bytes = 8 * MiB;
 
 using commit::Pack;
 
+/// The version cannot be read while those nodes are down. Unlike Unavailable, no upload is repeated for it.
+struct Unread : Error {
+  Unread(const std::string& why, std::vector<NodeId> down)
+      : Error(Errc::unavailable, why), without(std::move(down)) {}
+
+  std::vector<NodeId> without;
+};
+
+auto read_version(Resources& node, const std::stop_token& stop, const auto& read) {
+  try {
+    return read();
+  } catch (const Unavailable& error) {
+    std::vector<NodeId> down = node.links().map()->down_nodes();
+    if (stop.stop_requested() || down.size() <= 1) throw;
+    throw Unread(error.what(), std::move(down));
+  }
+}
+
 std::string name_of(const Pack& pack) { return object_name(pack.front().id.pack); }
 
 void drop_those_stored(Resources& node, Background& looks, std::vector<Pack>& packs,
@@ -56,13 +74,16 @@ Uploads::Uploads(std::size_t memory_bytes, unsigned most_streams, UploadPauses& 
                .longest_delay = 500ms}) {}
 
 void Uploads::send(Resources& node, client::SegmentReader& reader, const std::vector<Pack>& packs,
-                   const std::stop_token& stop, const std::function<void(const Pack&)>& stored, Owner lane) {
+                   const std::stop_token& stop, const std::function<void(const Pack&)>& stored, Owner lane,
+                   std::uint64_t order) {
   const auto upload = [&](const Pack& pack, const TransferWindow::Progress& progress) {
     const auto open = [&] {
-      const auto parts = std::make_shared<PackReader>(node.links(), reader, memory_, pack, stop);
+      const auto parts = read_version(node, stop, [&] {
+        return std::make_shared<PackReader>(node.links(), reader, memory_, pack, stop);
+      });
       return [&, parts] {
         pauses_.await_end(pack.front().id.pack.txn, stop);
-        return parts->next();
+        return read_version(node, stop, [&] { return parts->next(); });
       };
     };
     check_stop(stop);
@@ -75,45 +96,62 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
   std::atomic_flag failed;
   std::mutex mutex;
   Status trouble;
+  std::vector<NodeId> unread_without;
+  const auto note = [&](Status why, std::vector<NodeId> without) {
+    // The next try must learn that a pack of the right size may be wrong.
+    const std::lock_guard lock(mutex);
+    if (failed.test_and_set() && why.code != Errc::corrupt) return;
+    trouble = std::move(why);
+    unread_without = std::move(without);
+  };
   const auto left = std::make_shared<std::latch>(std::ssize(packs));
   for (std::size_t i = 0; i < packs.size(); ++i) {
     const auto transfer = [&, i, left](const TransferWindow::Progress& progress) {
-      if (!failed.test()) {
-        const auto result = attempt([&] { upload(packs[i], progress); });
-        if (!result.ok()) {
-          // The next try must learn that a pack of the right size may be wrong.
-          const std::lock_guard lock(mutex);
-          if (!failed.test_and_set() || result.code() == Errc::corrupt) trouble = result.failure();
-        }
+      try {
+        if (!failed.test()) upload(packs[i], progress);
+      } catch (const Unread& unread) {
+        note(current_failure(), unread.without);
+      } catch (...) {
+        note(current_failure(), {});
       }
       left->count_down();
     };
-    // A share that has come from another node goes before the run's later versions.
-    window_.run(sizes[i], lane, transfer, number_of(packs[i].front().id.pack.txn));
+    window_.run(sizes[i], lane, transfer, order);
   }
   left->wait();
+  if (!unread_without.empty()) throw Unread(trouble.message, unread_without);
   if (!trouble.ok()) raise(trouble);
 }
 
-void drain(Resources& node, Drains& drains, const commit::DrainTask& task, const std::stop_source& hold,
-           const std::stop_token& stop) {
+commit::TaskResult drain(Resources& node, Drains& drains, const commit::DrainTask& task,
+                         const std::stop_source& hold, const std::stop_token& stop) try {
   client::SegmentReader reader(node.session, {background_patience, stop});
   commit::DrainShare share(task);
-  visit_portion(task.portion, reader, [&](const format::SegmentRef& segment) { share.add(segment); });
+  read_version(node, stop, [&] {
+    visit_portion(task.portion, reader, [&](const format::SegmentRef& segment) { share.add(segment); });
+  });
   std::vector<Pack> packs = share.finish();
   if (!task.first_try) drop_those_stored(node, drains.looks, packs, stop);
   std::size_t bytes = 0;
   for (const Pack& pack : packs) bytes += size_of(pack);
-  if (bytes <= commit::small_drain_bytes) return drains.small.send(node, reader, packs, stop);
+  if (bytes <= commit::small_drain_bytes) {
+    drains.small.send(node, reader, packs, stop);
+    return {};
+  }
 
   if (task.held) {
     const std::stop_callback cancelled(stop, [ended = hold]() mutable { ended.request_stop(); });
     sleep_for(longest_hold, hold.get_token());
   }
   // To take turns, it would first have to wait for the end of another run's pack, which may be far longer.
-  if (task.beside && packs.size() <= commit::few_packs)
-    return Uploads(limits::segment_bytes, commit::few_packs, drains.pauses).send(node, reader, packs, stop);
-  drains.large.send(node, reader, packs, stop, [](const Pack&) {}, Owner{task.lane});
+  if (task.beside && packs.size() <= commit::few_packs) {
+    Uploads(limits::segment_bytes, commit::few_packs, drains.pauses).send(node, reader, packs, stop);
+  } else {
+    drains.large.send(node, reader, packs, stop, [](const Pack&) {}, Owner{task.lane}, task.order);
+  }
+  return {};
+} catch (const Unread& unread) {
+  return {.status = current_failure(), .unread_without = unread.without};
 }
 
 }  // namespace cairn::node

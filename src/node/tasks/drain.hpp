@@ -32,7 +32,7 @@ class Uploads {
       Resources& node, client::SegmentReader& reader, const std::vector<commit::Pack>& packs,
       const std::stop_token& stop,
       const std::function<void(const commit::Pack&)>& stored = [](const commit::Pack&) {},
-      Owner lane = Owner::none);
+      Owner lane = Owner::none, std::uint64_t order = 0);
   TransferWindow& window() { return window_; }
 
  private:
@@ -52,8 +52,9 @@ struct Drains {
 };
 
 /// Uploads the share's packs, without parity. Those that an earlier try has stored are left alone. A held
-/// task uploads once `hold` is stopped.
-void drain(Resources& node, Drains& drains, const commit::DrainTask& task, const std::stop_source& hold,
-           const std::stop_token& stop);
+/// task uploads once `hold` is stopped. A failure for want of nodes to read from is returned, and any other
+/// thrown.
+commit::TaskResult drain(Resources& node, Drains& drains, const commit::DrainTask& task,
+                         const std::stop_source& hold, const std::stop_token& stop);
 
 }  // namespace cairn::node

@@ -105,8 +105,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   const auto& share = std::get<commit::DrainTask>(task);
   // Otherwise a node whose archive is an older copy could take the same share in every try.
   if (!share.first_try) demand_log_end(*node_.archive, share.log_end, {log_patience, stop});
-  drain(node_, drains_, share, signals.hold, stop);
-  return {};
+  return drain(node_, drains_, share, signals.hold, stop);
 }
 
 void TaskRunner::release(commit::TaskId id) {

@@ -58,27 +58,38 @@ TEST_F(Overtaking, ALateVersionDoesNotVouchForAGap) {
   EXPECT_THROW(ArchivedCatalog(remains).answer(query::Newest{"r"}), Corrupt);
 }
 
-// Parity covers one node, so a drain that fails then has met something else, such as the archive.
-TEST(OvertakingAFailedDrain, TakesMoreThanOneDeadNode) {
-  Rig rig;
-  rig.log_answers = rig.packs_are_whole = true;
-  rig.fail_over();
-  rig.settle();
-  std::optional<TxnId> first;
-  rig.watch = [&](NodeId node, const Relay::Effects& effects) {
-    for (const auto& [id, task] : effects.started) {
-      const auto* drain = std::get_if<DrainTask>(&task);
-      if (drain == nullptr) continue;
-      const TxnId txn = drain->portion.root.segment.id.pack.txn;
-      if (!first) first = txn;
-      rig.relays[node].finished(id, {txn == first ? Status{Errc::unavailable, "no answer"} : Status{}});
-    }
-  };
-  for (const VersionId version : {1, 2}) {
+/// Version 2 drains at once, and version 1's tries end as the test says.
+class OvertakingAFailedDrain : public testing::Test {
+ protected:
+  OvertakingAFailedDrain() {
+    rig.log_answers = rig.packs_are_whole = true;
+    rig.fail_over();
+    rig.settle();
+    rig.watch = [this](NodeId node, const Relay::Effects& effects) {
+      for (const auto& [id, task] : effects.started) {
+        const auto* drain = std::get_if<DrainTask>(&task);
+        if (drain == nullptr) continue;
+        const TxnId txn = drain->portion.root.segment.id.pack.txn;
+        if (!first) first = txn;
+        std::uint64_t& order = highest_order.at(txn == first ? 0 : 1);
+        order = std::max(order, drain->order);
+        if (txn != first) {
+          rig.relays[node].finished(id, {});
+        } else if (failures > 0) {
+          --failures;
+          rig.relays[node].finished(
+              id, {.status = {Errc::unavailable, "no answer"}, .unread_without = unread_without});
+        }
+      }
+    };
+    commit(1);
+  }
+
+  void commit(VersionId version) {
     rig.report(0, finished(writer_of(version, version)));
     rig.settle();
   }
-  const auto state_after_a_minute_with = [&](NodeId nodes) {
+  void pass_a_minute_with(NodeId nodes) {
     for (int step = 0; step < 600; ++step) {
       rig.coordinator->pass(100ms);
       for (NodeId node = 0; node < nodes; ++node) {
@@ -87,10 +98,51 @@ TEST(OvertakingAFailedDrain, TakesMoreThanOneDeadNode) {
       }
       rig.downward();
     }
-    return rig.ask(query::Open{"run", 2}).records.front().state;
-  };
-  EXPECT_EQ(state_after_a_minute_with(3), State::committed);
-  EXPECT_EQ(state_after_a_minute_with(2), State::persisted);
+  }
+  bool passed_with(NodeId nodes) {
+    pass_a_minute_with(nodes);
+    return rig.ask(query::Open{"run", 2}).records.front().state == State::persisted;
+  }
+
+  Rig rig;
+  std::optional<TxnId> first;
+  std::vector<NodeId> unread_without;
+  std::array<std::uint64_t, 2> highest_order{};
+  int failures = 1'000'000;  ///< The try after those never ends.
+};
+
+TEST_F(OvertakingAFailedDrain, AFailedUploadLetsNonePass) {
+  commit(2);
+  EXPECT_FALSE(passed_with(2));
+  EXPECT_LT(highest_order[0], highest_order[1]);
+  unread_without = {2, 3};
+  EXPECT_TRUE(passed_with(2));
+  EXPECT_EQ(highest_order[0], highest_order[1]);
+}
+
+// Parity covers one node, so a read that fails then has met something else, such as a bad link.
+TEST_F(OvertakingAFailedDrain, TakesMoreThanOneDeadNode) {
+  commit(2);
+  unread_without = {3};
+  EXPECT_FALSE(passed_with(3));
+}
+
+TEST_F(OvertakingAFailedDrain, TakesMoreThanOneFailedRead) {
+  commit(2);
+  pass_a_minute_with(2);
+  unread_without = {2, 3};
+  failures = 1;
+  EXPECT_FALSE(passed_with(2));
+}
+
+TEST_F(OvertakingAFailedDrain, EndsWhenTheNodesReturn) {
+  pass_a_minute_with(2);
+  unread_without = {2, 3};
+  failures = 2;
+  pass_a_minute_with(2);
+  pass_a_minute_with(Rig::nodes);
+  commit(2);
+  EXPECT_FALSE(passed_with(Rig::nodes));
 }
 
 }  // namespace
