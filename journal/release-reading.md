@@ -56,3 +56,4 @@ Each ran on a local cluster, and compared the bytes that it read back with those
 | `Record.life` | Needed, but it took each run to have one life; see above |
 | `NodeFacts.wall` | Right. One wrong clock of three or more cannot move the median beyond the others. A coordinator within a minute of it uses its own, so an age may be two minutes off |
 | `Report.source_txn`, `NextStep.opened_txn` | Right. They only take away a claim to have read. A `Store` that read a higher ID of the deleted run counts only its last read of the new one, which can cost a refusal |
+| Only a drain that could not read lets a later version pass | Right, and stricter: four unit tests cover both halves of the one that they replace, and the simulator now checks the order. The overtaking trials above held again. A version that lacks one dead node and two wiped disks should still hold up later ones until that node is back or given up, which was only read |
