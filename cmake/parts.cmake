@@ -66,8 +66,8 @@ function(cairn_isolate target folder)
     set(share --share=libssl --share=libcrypto --share=libcurl)
   endif()
   # Other options need a new link, as the script takes a library only once.
-  file(CONFIGURE OUTPUT ${CMAKE_BINARY_DIR}/package/isolation CONTENT "${search} ${share}")
-  set_property(TARGET ${target} APPEND PROPERTY LINK_DEPENDS ${CMAKE_BINARY_DIR}/package/isolation)
+  file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/package/isolation CONTENT "${search} ${share}")
+  set_property(TARGET ${target} APPEND PROPERTY LINK_DEPENDS ${PROJECT_BINARY_DIR}/package/isolation)
   add_custom_command(TARGET ${target} POST_BUILD VERBATIM
     COMMAND ${script} $<TARGET_FILE:${target}> $<TARGET_FILE_DIR:${target}>/${folder} --search=${search} ${share})
 endfunction()

@@ -41,4 +41,4 @@ Requires: cairn
 Cflags: -I${prefix}/include/cairn/fortran
 Libs: -L${prefix}/lib -lcairn_fortran
 ]])
-install(FILES ${CMAKE_BINARY_DIR}/package/cairn-fortran.pc DESTINATION lib/pkgconfig)
+install(FILES ${PROJECT_BINARY_DIR}/package/cairn-fortran.pc DESTINATION lib/pkgconfig)

@@ -5,7 +5,7 @@ set_target_properties(cairn_base cairn_format cairn_net cairn_archive cairn_comm
   PROPERTIES CXX_VISIBILITY_PRESET hidden VISIBILITY_INLINES_HIDDEN ON)
 
 # Hidden visibility leaves only CAIRN_API of ours. This hides what std and Boost mark as visible.
-set(exports ${CMAKE_BINARY_DIR}/package/exports.map)
+set(exports ${PROJECT_BINARY_DIR}/package/exports.map)
 file(CONFIGURE OUTPUT ${exports} CONTENT "{ global: cairn_*; _ZN5cairn*; _ZNK5cairn*; _ZT[ISV]N5cairn*; local: *; };\n")
 
 add_library(cairn_shared SHARED include/cairn/cairn.hpp)
@@ -31,7 +31,7 @@ install(DIRECTORY docs/ DESTINATION share/doc/cairn)
 
 install(EXPORT cairn NAMESPACE cairn:: FILE cairn-config.cmake DESTINATION lib/cmake/cairn)
 write_basic_package_version_file(package/cairn-config-version.cmake COMPATIBILITY SameMajorVersion)
-install(FILES ${CMAKE_BINARY_DIR}/package/cairn-config-version.cmake DESTINATION lib/cmake/cairn)
+install(FILES ${PROJECT_BINARY_DIR}/package/cairn-config-version.cmake DESTINATION lib/cmake/cairn)
 
 file(CONFIGURE OUTPUT package/cairn.pc @ONLY CONTENT [[
 prefix=${pcfiledir}/../..
@@ -44,4 +44,4 @@ Version: @PROJECT_VERSION@
 Cflags: -I${includedir}
 Libs: -L${libdir} -Wl,-rpath,${libdir} -lcairn
 ]])
-install(FILES ${CMAKE_BINARY_DIR}/package/cairn.pc DESTINATION lib/pkgconfig)
+install(FILES ${PROJECT_BINARY_DIR}/package/cairn.pc DESTINATION lib/pkgconfig)

@@ -12,7 +12,7 @@ set_target_properties(cairn_posix cairn_exec PROPERTIES CXX_VISIBILITY_PRESET hi
 target_compile_options(cairn_exec PRIVATE -U_FORTIFY_SOURCE)
 
 # The program sees the hooks and nothing else, not even the public API.
-set(hooks_only ${CMAKE_BINARY_DIR}/package/hooks.map)
+set(hooks_only ${PROJECT_BINARY_DIR}/package/hooks.map)
 file(CONFIGURE OUTPUT ${hooks_only} CONTENT "{ local: _Z*; };\n")
 target_link_options(cairn_exec PRIVATE LINKER:--version-script=${hooks_only} LINKER:--exclude-libs=ALL)
 set_target_properties(cairn_exec PROPERTIES

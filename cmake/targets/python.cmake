@@ -14,7 +14,7 @@ endif()
 find_path(PYBIND11_INCLUDE pybind11/pybind11.h REQUIRED)
 
 # It holds the whole client and exports none of it, so a process may also load any libcairn.so.
-set(exports ${CMAKE_BINARY_DIR}/package/python-exports.map)
+set(exports ${PROJECT_BINARY_DIR}/package/python-exports.map)
 file(CONFIGURE OUTPUT ${exports} CONTENT "{ global: PyInit__native; local: *; };\n")
 
 file(GLOB sources CONFIGURE_DEPENDS bindings/python/native/*.cpp)

@@ -5,6 +5,6 @@ foreach(name index.html page.css page.js)
   set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS src/monitor/page/${name})
 endforeach()
 configure_file(src/monitor/page.cpp.in generated/page.cpp @ONLY)
-target_sources(cairn_monitor PRIVATE ${CMAKE_BINARY_DIR}/generated/page.cpp)
+target_sources(cairn_monitor PRIVATE ${PROJECT_BINARY_DIR}/generated/page.cpp)
 
 install(DIRECTORY examples/prometheus DESTINATION share/cairn)
