@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Times what a version costs beside its bytes, on local nodes with TLS and disks in memory.
-# Usage: commits.sh [BIN], a folder with cairn and scale_bench. docs/scale.md has the figures.
+# Usage: commits.sh [BIN], a folder with cairn and scale_bench. docs/figures.md has the figures.
 set -euo pipefail
 PATH=$(realpath "${1:-$(dirname "$0")/../build/bin}"):$PATH
 folder=$(mktemp -d -p /dev/shm)

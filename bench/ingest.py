@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures what nodes take in, in turn with bench/floor.cpp, on local clusters that it starts and removes.
 
-docs/performance-local.md explains the figures.
+journal/figures-local.md explains the figures.
 """
 
 import argparse

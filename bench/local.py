@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures the one-machine goals on local clusters that it starts and removes. Prints a line for each part.
 
-docs/performance-local.md explains the figures.
+journal/figures-local.md explains the figures.
 """
 
 import argparse

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Measures what a rank costs beside its bytes: many ranks on two cores, with TLS and disks in memory.
 
-Prints milliseconds of CPU for each rank, and stalls in seconds. docs/performance-local.md has the figures.
+Prints milliseconds of CPU for each rank, and stalls in seconds. journal/figures-local.md has the figures.
 """
 
 import argparse

@@ -77,7 +77,7 @@ Between a node and the coordinator, about 1 MiB is under way in each direction (
 A rank reports every 200 ms, or in a large job as seldom as once a second.
 A home keeps a rank's routine progress to itself for up to 2 s, or a sixteenth of the deadline. A receipt waits for the next heartbeat
 while another of the version's ranks there has not got as far. A home's ranks share one verdict, and it forgets each as it tells it of the commit. The cluster's
-map carries its placement groups only to those who lack them. [Scale](../docs/scale.md) has the resulting traffic.
+map carries its placement groups only to those who lack them. [The tables](figures-scale.md) have the resulting traffic.
 
 | Silent for | Then |
 |---|---|

@@ -53,7 +53,7 @@ transfer time, as in BBR, which cannot grow when the usual time is three times t
 
 ## All changes together, in turn with 0e16f1e
 
-The new build (f73a93b) also has the faster cipher, store, writer and drain. [The manual](../docs/performance.md#uncapped-links) has its runs. The floor differed by up to 55% between
+The new build (f73a93b) also has the faster cipher, store, writer and drain. [Another page](figures-machines.md#uncapped-links) has its runs. The floor differed by up to 55% between
 neighbouring runs, so single pairs prove little.
 
 | | 0e16f1e | New |

@@ -2,7 +2,7 @@
 
 `bench/local.py` measures every goal. Unless said otherwise, figures here are single runs of it on an idle
 32-core EPYC virtual machine, with 16 nodes on one disk and versions of 2 GiB.
-[The current figures](../docs/performance-local.md) have the comparison with `baseline`.
+[The tables](figures-local.md) have the comparison with `baseline`.
 
 ## Memory: spares by size, or one arena
 
@@ -99,7 +99,7 @@ A command starts in about 17 ms, nine tenths of it in the loader and the kernel,
 
 ## An earlier comparison with `baseline`
 
-The same command as in [the manual](../docs/performance-local.md#against-baseline), when a memcpy was slower.
+The same command as in [the tables](figures-local.md#against-baseline), when a memcpy was slower.
 
 | Figure | `baseline` | fba3bda |
 |---|---|---|

@@ -1,6 +1,6 @@
 # Comparing with peers
 
-A comparison is worth only as much as its weakest configuration. [The manual](../docs/peers.md) has the figures.
+A comparison is worth only as much as its weakest configuration. [The tables](figures-peers.md) have the figures.
 
 ## The first limit was no limit
 

@@ -2,7 +2,7 @@
 """Times save and restore against the C++ library, cp and the disk, on a local cluster of its own.
 
 The contenders take turns, each round has new data, and every restored tree is compared with its source.
-docs/performance-interfaces.md explains the figures.
+journal/figures-interfaces.md explains the figures.
 """
 
 import argparse

@@ -1,4 +1,4 @@
-"""Times the same work through each language's interface: see docs/performance-interfaces.md.
+"""Times the same work through each language's interface: see journal/figures-interfaces.md.
 
     make install wheel PREFIX=DIR && /usr/bin/python3 bench/interfaces/languages.py DIR
 

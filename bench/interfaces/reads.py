@@ -1,4 +1,4 @@
-"""Times the ways to read many blocks, on a local cluster that it starts: see docs/performance-interfaces.md.
+"""Times the ways to read many blocks, on a local cluster that it starts: see journal/figures-interfaces.md.
 
     make all && /usr/bin/python3 bench/interfaces/reads.py [PART...]
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Installs the peers that are missing, builds them and Cairn in build-peers, and compares them: docs/peers.md.
+# Installs the peers that are missing, builds them and Cairn in build-peers, and compares them: docs/figures.md.
 # The arguments are compare.py's. With --lint instead, it runs clang-tidy with the peers' headers in reach.
 set -euo pipefail
 here=$(realpath "$(dirname "$0")")

@@ -1,5 +1,5 @@
 // The commands of scale_bench. Each prints its figures, and throws if the store gave a wrong answer.
-// docs/scale.md says how to run them.
+// journal/figures-scale.md says how to run them.
 #pragma once
 
 #include <cstdint>

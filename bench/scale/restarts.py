@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Times a node's start and a coordinator's failover in a running local cluster. See docs/scale.md."""
+"""Times a node's start and a coordinator's failover in a local cluster. See journal/figures-scale.md."""
 
 import argparse
 import statistics

@@ -1,4 +1,4 @@
-# The measurements behind docs/scale.md.
+# The measurements behind journal/figures-scale.md.
 if(CAIRN_TESTS)
   file(GLOB sources CONFIGURE_DEPENDS bench/scale/*.cpp)
   add_executable(scale_bench ${sources})

@@ -1,6 +1,8 @@
 # Scale
 
-How metadata grows with keys, versions, writers and nodes. [Sizing](admin/sizing.md) applies these figures to a site.
+These are earlier runs, with their methods and the goals of their time. [The manual](../docs/figures.md) has the current figures.
+
+How metadata grows with keys, versions, writers and nodes. [Sizing](../docs/admin/sizing.md) applies these figures to a site.
 
 Everything here was measured on one virtual machine with 32 EPYC cores, 125 GiB and one disk. Other work kept its load
 average between 40 and 300, so wall times are slow and noisy. Sizes, counts and CPU times are firmer. Only the meeting and the commit use TLS.
@@ -34,7 +36,7 @@ the last rank's commit, which waits for the index. The writers need about 10 GB 
 | About 230 | 49.0 s | 134 s | 0.51 | 0.75 | 105 MiB |
 
 The index has 93,000 pages and 7.5 bytes a key. A home with many writers merges their keys on one thread, and then builds up to four ranges at once.
-A node's memory for keys is [bounded](reference/limits.md), but for about 100 bytes for every 300 keys.
+A node's memory for keys is [bounded](../docs/reference/limits.md), but for about 100 bytes for every 300 keys.
 
 Larger blocks and more ranks make longer entries. This builds those of 32 KiB blocks on 64 homes, in one process:
 
@@ -115,7 +117,7 @@ cairn up DIR --nodes 16 --capacity 256MiB --tls always
 scale_bench meeting DIR --ranks 8000 --seconds 20
 ```
 
-Simulated ranks [restart](reference/promises.md#jobs) on real nodes, each over its own connection, with TLS. Each starts without the cluster's map.
+Simulated ranks [restart](../docs/reference/promises.md#jobs) on real nodes, each over its own connection, with TLS. Each starts without the cluster's map.
 On 48 nodes, in one run of release 0.5.0 at a load average of 90, they made 16,000 requests. All nodes together used 2.3 cores while they waited, and all had the version 2.0 s after the last came.
 
 ## A commit

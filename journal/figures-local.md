@@ -1,5 +1,7 @@
 # Performance on one machine
 
+These are earlier runs, with their methods and the goals of their time. [The manual](../docs/figures.md) has the current figures.
+
 ```sh
 make build && bench/local.py            # every part, in about 3 minutes
 bench/local.py --build OTHER/build tiny # one part, with another build's programs
@@ -8,8 +10,8 @@ bench/local.py --build OTHER/build tiny # one part, with another build's program
 Each part starts its own cluster under `--folder` and removes it. By default there are 16 nodes, 32 ranks and
 versions of 2 GiB. The hardware below is a 32-core AMD EPYC virtual machine with one virtual disk, which all nodes
 share. A version takes under a second there, so fixed costs weigh more than in a real run.
-[The comparison with other stores](peers.md) has the stall against the disk's limit. Unless stated, no figure here uses
-[TLS](admin/security.md#tls), which by default is only for traffic between hosts.
+[The comparison with other stores](figures-peers.md) has the stall against the disk's limit. Unless stated, no figure here uses
+[TLS](../docs/admin/security.md#tls), which by default is only for traffic between hosts.
 
 | Part | Measures |
 |---|---|
@@ -38,7 +40,7 @@ share. A version takes under a second there, so fixed costs weigh more than in a
 | Cell read p99, ms | 57, 66, 59 | 33, 24, 24 |
 | Restart from the buffer, s | 0.42, 0.53, 0.54 | 0.39, 0.38, 0.36 |
 | `cairn put` of 1 GiB, s | 4.98, 5.04, 3.53 | 1.08, 0.99, 1.14 |
-| `cairn persist` straight after it, s | 0.54, 0.52, 0.56 | 0.68, 0.56, 0.66: worse, as the drain's reads [wait for turns on the link](../journal/one-machine.md#a-slower-persist) |
+| `cairn persist` straight after it, s | 0.54, 0.52, 0.56 | 0.68, 0.56, 0.66: worse, as the drain's reads [wait for turns on the link](one-machine.md#a-slower-persist) |
 | `cairn get` of 1 GiB, s | 1.50, 1.59, 1.62 | 0.54, 0.50, 0.50 |
 | `cairn get` of 1 KB, ms | 26, 31, 26 | 34, 31, 34: worse |
 
@@ -50,7 +52,7 @@ share. A version takes under a second there, so fixed costs weigh more than in a
 | The same, for the first version | 150, 190, 163, 176, 150 | 368, 74, 71, 103, 98 |
 | A tiny version, ms | 22, 32, 31, 36, 27 | 32, 34, 32, 31, 34: worse |
 
-A virtual machine is [slow to supply huge pages](../journal/one-machine.md#huge-pages-in-a-virtual-machine) that it has to get from its host, as in the first run above.
+A virtual machine is [slow to supply huge pages](one-machine.md#huge-pages-in-a-virtual-machine) that it has to get from its host, as in the first run above.
 On one that gives free memory back, most runs are like that: up to 125 ms blocked, and 366 ms for the first version.
 
 `baseline` did not finish `library-ms` in two tries of over a minute on a busy machine.
@@ -68,12 +70,12 @@ Rows marked * are from the runs above. The others are from one run with 2 GiB at
 | Blocked for at most 1.5 times a memcpy* | 2.2, 1.1, 1.2, 1.2 and 1.2 times; the first version 1.7 to 8.4 | Met in four runs of five, but not for the first version, nor where memory must come from a host |
 | Node CPU at most 0.5 s a GB | Random: 1.83, and 2.3 to 2.5 with 1 GiB. Field: 1.00. The drain adds 0.92 | Missed by 4 and 2 times |
 | A tiny version in 20 ms* | Medians of 31 to 34 ms, worst 83 | Missed by 11 to 14 ms. Half of it follows the last rank's shards |
-| Cell read p99 of 10 ms during a checkpoint* | 24 to 33 ms | Missed by 2 to 3 times. [The journal](../journal/cell-reads.md) has the causes, and later figures |
+| Cell read p99 of 10 ms during a checkpoint* | 24 to 33 ms | Missed by 2 to 3 times. [The journal](cell-reads.md) has the causes, and later figures |
 | An evicted cell read is one request of at most 512 KiB | 0.65 requests a read, as caches serve the rest; 152 KiB on average | Met |
 | Restart within 1.15 of the read limit, or 0.8 for a mesh | Random: 0.63 s. Field: 0.45 s. `dd` took 1.98 s | Not settled: a limit that is beaten three times over is no limit |
 
 Of a node's CPU time, 74% is in the kernel: 28% switches and wakes threads, and 16% copies from sockets. Checksums take 7%.
-Sixteen idle nodes use 0.6 cores between them. [The journal](../journal/one-machine.md) has more.
+Sixteen idle nodes use 0.6 cores between them. [The journal](one-machine.md) has more.
 
 ## What a node takes in
 
@@ -97,12 +99,12 @@ The table has medians and ranges on an idle AMD EPYC virtual machine of 32 cores
 
 A disk is given 4 MiB of writes at once, or as much as it writes in 2 ms, up to 16 MiB.
 A node starts a network thread for each core that it may use, from 2 to 16. Nodes whose addresses name the same host divide its cores.
-[The journal](../journal/node-ingest.md) shows where the time goes.
+[The journal](node-ingest.md) shows where the time goes.
 
 ## What a rank costs
 
 `bench/ranks.py --data FOLDER` runs 64 ranks on two cores, with TLS. On a busy machine, a rank's first version of 8 MB of mesh takes 30 to 50 ms of CPU, and a later one 10.
-A version of 4 KiB takes 10 to 15 ms at first, and then 1.2 to 2. A large job's rank that waits takes 0.3 ms a second. [The journal](../journal/many-ranks.md) shows where it goes.
+A version of 4 KiB takes 10 to 15 ms at first, and then 1.2 to 2. A large job's rank that waits takes 0.3 ms a second. [The journal](many-ranks.md) shows where it goes.
 
 ## Operations
 

@@ -1,5 +1,7 @@
 # The cost of each interface
 
+These are earlier runs, with their methods and the goals of their time. [The manual](../docs/figures.md) has the current figures.
+
 The goal is that bulk writes and reads through any interface take at most 10% longer than through C++.
 The languages' figures are from commit dc4ffa7, and those for files from fbed9e3, on otherwise idle 32-core AMD EPYC virtual machines.
 
@@ -40,7 +42,7 @@ Each cell has the ratio of the medians to C++, then the median and range of 4 ro
 | box_read | 124 (121-131) | **1.01**: 125 (125-159) | **1.01**: 126 (125-130) | **1.05**: 131 (126-137) |
 
 Bulk writes and reads meet the goal in every language. So do sections and boxes here, but
-[an earlier run](../journal/c-and-fortran.md#on-an-idle-machine) had ratios of up to 1.23 for sections, and 1.26 for
+[an earlier run](c-and-fortran.md#on-an-idle-machine) had ratios of up to 1.23 for sections, and 1.26 for
 Fortran's small writes. Blocks of 256 bytes miss it: each read costs about 0.3 µs more from Fortran, and each read or
 single `put` 0.4 to 1.1 µs more from Python.
 

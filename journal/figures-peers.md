@@ -1,5 +1,7 @@
 # Cairn and its peers
 
+These are earlier runs, with their methods and the goals of their time. [The manual](../docs/figures.md) has the current figures.
+
 One command runs Cairn and other checkpoint writers in turn, on the same bytes and the same disk:
 
 ```sh
@@ -106,4 +108,4 @@ shared their machine with other work (load average 64 to 234), which may hurt SC
 | 32 KiB blocks | Within 10% of large blocks | 13% slower at 12 GB; 5% faster at 15 GB | **Missed** by 3 points at 12 GB |
 | 32 KiB blocks | 2 times faster than ADIOS2 | 0.62 | **Missed**: ADIOS2, with no parity, is 1.6 times faster |
 
-[The journal](../journal/peers.md) says how the configurations were chosen.
+[The journal](peers.md) says how the configurations were chosen.

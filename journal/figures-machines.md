@@ -1,6 +1,8 @@
 # Performance on separate machines
 
-Other pages have [one machine](performance-local.md), [other stores](peers.md) and [metadata at scale](scale.md).
+These are earlier runs, with their methods and the goals of their time. [The manual](../docs/figures.md) has the current figures.
+
+Other pages have [one machine](figures-local.md), [other stores](figures-peers.md) and [metadata at scale](figures-scale.md).
 
 ## Method
 
@@ -8,7 +10,7 @@ Buffer nodes are virtual machines with 4 AMD EPYC cores, and writers' hosts have
 60,000 and a round trip of 3 ms or more. Other tenants share the processors, so speeds vary between runs and hosts by a factor of 2 or more, and the slowest
 machine sets the time. The archive is `cairn-object-service` on one more machine.
 
-`bench/site.sh` starts each host, and [`cairn bench`](reference/bench.md) runs the job. The mesh is 36 boxes of an AMReX
+`bench/site.sh` starts each host, and [`cairn bench`](../docs/reference/bench.md) runs the job. The mesh is 36 boxes of an AMReX
 Rayleigh-Taylor run, dealt out again and again. No run read a wrong byte.
 
 ## 8,000 ranks on 64 nodes
@@ -19,7 +21,7 @@ These are of commit 4dc6208, with TLS. The nodes and the ranks' 125 hosts had 2 
 cairn bench --listen HEAD:7100 --hosts 125 --ranks 8000 --restart-ranks 8000 --bytes 64GB --data rayleigh-taylor --readers 8 --no-archive
 ```
 
-| Seconds | Cairn, two jobs | The [floor](reference/bench.md#the-floor), three runs |
+| Seconds | Cairn, two jobs | The [floor](../docs/reference/bench.md#the-floor), three runs |
 |---|---|---|
 | A job's first stall | 7.6, 6.6 | |
 | Later stalls | 4.3 to 6.7 | 4.1 to 4.5 |
@@ -33,7 +35,7 @@ With a buffer of two versions and an archive on twelve machines, the drain reach
 
 ## Uncapped links
 
-These are as of commit 27b1497, before release 0.4.0, with TLS. The [floor](reference/bench.md#the-floor) ran on the same machines. Every run is shown, and semicolons separate clusters.
+These are as of commit 27b1497, before release 0.4.0, with TLS. The [floor](../docs/reference/bench.md#the-floor) ran on the same machines. Every run is shown, and semicolons separate clusters.
 
 ```sh
 cairn bench --listen HEAD:7100 --hosts 10 --ranks 80 --restart-ranks 80 --bytes 8GB --versions 3 --no-readers --no-archive
@@ -81,7 +83,7 @@ compresses 1.555 times.
 | Random, every 54 s | 6.15, 6.16, 5.96 | 1.23 | 1.25: met |
 | Random, with a backlog | 6.24 to 6.34 | 1.26 | 1.25: missed by 1%. The drain takes a sixteenth of each link |
 | Mesh in 32 KiB blocks, in turn with mixed sizes | 4.16, 4.49, 4.47 against 4.37, 4.36, 4.28 | | Within 10%: met |
-| Mesh, [two copies](../journal/trade-offs.md) in place of parity | 7.01, 7.80 | 1.48 | Cairn twice as fast: 1.8 times with the same codec, and 2.6 against uncompressed copies at the limit |
+| Mesh, [two copies](trade-offs.md) in place of parity | 7.01, 7.80 | 1.48 | Cairn twice as fast: 1.8 times with the same codec, and 2.6 against uncompressed copies at the limit |
 
 | What | Measured | Goal |
 |---|---|---|
@@ -111,7 +113,7 @@ Against `baseline` (commit 23e1782), in turn, each on a new cluster, with two me
 | 6692568, TLS off | 4.16, 4.04; 4.17, 4.04; 4.16, 4.01 | 4.10 | 3.72; 3.73; 3.92 |
 | 6692568, TLS on | 4.14, 4.03; 4.16, 4.05; 4.17, 4.05 | 4.10 | 3.80; 3.90; 3.79 |
 
-[On other hosts](../journal/lab-run.md#against-earlier-commits), 8c78f94 with TLS off was 1% slower than 0.1.0, against a goal of 3%, and TLS added 7%.
+[On other hosts](lab-run.md#against-earlier-commits), 8c78f94 with TLS off was 1% slower than 0.1.0, against a goal of 3%, and TLS added 7%.
 
 ### Failures
 
@@ -154,7 +156,7 @@ one run of three versions at 6692568, **with TLS**:
 | The same, from the archive | 34.5 s: 1.000 times the stored bytes, in 1.02 times their time | 1.05 and 1.1: met |
 | Cell read | p99 102 ms; 100 ms during a checkpoint; 117 ms when evicted | |
 
-The cause of the one slow commit is not known. [A slightly earlier build](../journal/link-scheduling.md#a-longer-lull) on other hosts stalled for 5.52, 4.84 and 4.70 s.
+The cause of the one slow commit is not known. [A slightly earlier build](link-scheduling.md#a-longer-lull) on other hosts stalled for 5.52, 4.84 and 4.70 s.
 
 With **TLS off** and three versions 12 s apart, so with a backlog, on two new clusters:
 
@@ -162,11 +164,11 @@ With **TLS off** and three versions 12 s apart, so with a backlog, on two new cl
 |---|---|
 | 5.25, 4.83, 4.86; 5.26, 4.86, 4.83 | 0.21, 0.16, 0.17; 0.20, 0.17, 0.18 |
 
-[In turn with 0.1.0](../journal/lab-run.md#against-earlier-commits), that job's median stall at 435d993 was 4% shorter, against a goal of at most 3% longer.
+[In turn with 0.1.0](lab-run.md#against-earlier-commits), that job's median stall at 435d993 was 4% shorter, against a goal of at most 3% longer.
 
 #### Failures and hot spots
 
-These are from 0.1.0, whose healthy stalls were 5.7 to 6.7 s. Beside the job ran the [fault harness's load](internals/testing.md), whose 2,322
+These are from 0.1.0, whose healthy stalls were 5.7 to 6.7 s. Beside the job ran the [fault harness's load](../docs/internals/testing.md), whose 2,322
 acknowledged versions passed the checker in the healthy and the faulty run. The benchmark's own calls are checked byte for byte,
 but are not in that history.
 
