@@ -138,3 +138,11 @@ Whether the stand-in's smaller socket buffers cost some of that rate is not know
 **The loop failed twice.** The first time, our own script had left the last test's router running, with its cap of 128 MB/s. Routers also kept more idle connections than a service takes. That wasted five minutes.
 The second time, 10.8 GB were to drain every 10 s at 1.5 GB/s, and the services could take 1.2 to 1.4. The first three versions were persisted after 12, 17 and 34 s, and the fifth stalled for 24 s, so we stopped.
 Nine sound nodes were judged to have a slow way to the archive, and the fourth version overtook the third. The archive also stood nearly idle for 2 to 3 s at the end of each version. [The causes](uneven-archive.md) lay mostly in the drain.
+
+## The release on 64 and 256 nodes
+
+**The questions, written before the runs.** One machine can start 256 nodes, but they then share a few cores, and it has process IDs for a tenth of the ranks. So it shows what grows with their count, and not how long anything takes.
+
+1. On 64 nodes with 8,000 ranks: do the [rules for late nodes](stragglers.md) and the [lighter coordinator](many-nodes.md) shorten the stall and the restart, beside 62a913c on the same machines? This also rehearses the larger run, and gives its yardstick.
+2. On 256 nodes with 32,000 ranks and 512 GB: does each node take 85% of what it does among 64, and does the commit stay under 150 ms? The goal is stated for that size, and hosts keep their 64 ranks, so it needs 500 of them.
+3. Does any writer crash? Core files are kept.
