@@ -146,3 +146,4 @@ Nine sound nodes were judged to have a slow way to the archive, and the fourth v
 1. On 64 nodes with 8,000 ranks: do the [rules for late nodes](stragglers.md) and the [lighter coordinator](many-nodes.md) shorten the stall and the restart, beside 62a913c on the same machines? This also rehearses the larger run, and gives its yardstick.
 2. On 256 nodes with 32,000 ranks and 512 GB: does each node take 85% of what it does among 64, and does the commit stay under 150 ms? The goal is stated for that size, and hosts keep their 64 ranks, so it needs 500 of them.
 3. Does any writer crash? Core files are kept.
+4. On 64 nodes: does the loop still wait for room, now that the drain really starts older packs first? It had ordered them by a random ID.
