@@ -7,18 +7,16 @@ Needs root, and the targets cairn, cairn-object-service and bad_disk, in $CAIRN_
 import argparse
 import contextlib
 import filecmp
-import os
 import random
 import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Iterator
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 from faults.cluster import BIN, Command  # noqa: E402
-from faults.hosts import SICKNESSES, HostedCluster  # noqa: E402
+from faults.hosts import SICKNESSES, HostedCluster, run_alone  # noqa: E402
 
 STEPS = ("stall", "restart", "cold-restart", "drain")
 
@@ -122,9 +120,4 @@ if __name__ == "__main__":
     parser.add_argument("--megabytes", type=float, default=300)
     parser.add_argument("--link", type=float, default=8e6, help="bytes a second")
     parser.add_argument("--archive", type=float, default=50e6, help="bytes a second")
-    parser.add_argument("--dir", type=Path, help="for data and logs; by default a temporary folder")
-    arguments = parser.parse_args()
-    if os.getpid() != 1:
-        os.execvp("unshare", ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", *sys.argv])
-    with tempfile.TemporaryDirectory() as scratch:
-        main(arguments, arguments.dir or Path(scratch))
+    run_alone(parser, main)

@@ -19,7 +19,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 from faults.cluster import Cluster  # noqa: E402
-from faults.hosts import configure  # noqa: E402
+from faults.hosts import become_alone, configure  # noqa: E402
 
 HOST = "10.203.0.1"
 TUNSETIFF, TUN_WITHOUT_HEADERS = 0x400454CA, 0x1001
@@ -83,8 +83,7 @@ if __name__ == "__main__":
     parser.add_argument("--delay", type=float, default=0.1, help="seconds for a round trip or a sync")
     arguments = parser.parse_args()
     arguments.shape = arguments.shape or [(32, 40_000), (8, 8_000), (8, 128)]
-    if os.getpid() != 1:
-        os.execvp("unshare", ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", *sys.argv])
+    become_alone()
     way = Detour()
     for kind in "round trips", "syncs":
         count(arguments, way, kind)

@@ -7,13 +7,11 @@ Needs root, and the targets cairn and cairn-object-service, in $CAIRN_BUILD.
 import argparse
 import contextlib
 import json
-import os
 import sys
-import tempfile
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
-from faults.hosts import HostedCluster  # noqa: E402
+from faults.hosts import HostedCluster, run_alone  # noqa: E402
 
 
 def main(args: argparse.Namespace, folder: Path) -> None:
@@ -52,9 +50,4 @@ if __name__ == "__main__":
     parser.add_argument("--ranks", type=int, default=256)
     parser.add_argument("--megabytes", type=float, default=400)
     parser.add_argument("--versions", type=int, default=5)
-    parser.add_argument("--dir", type=Path, help="for data and logs; by default a temporary folder")
-    arguments = parser.parse_args()
-    if os.getpid() != 1:
-        os.execvp("unshare", ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", *sys.argv])
-    with tempfile.TemporaryDirectory() as scratch:
-        main(arguments, arguments.dir or Path(scratch))
+    run_alone(parser, main)

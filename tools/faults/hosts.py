@@ -3,13 +3,16 @@
 The caller must be alone in new network and process namespaces. Clients and the archive stay in the caller's.
 """
 
+import argparse
 import contextlib
 import os
 import secrets
 import shutil
 import socket
 import subprocess
-from collections.abc import Iterator
+import sys
+import tempfile
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 from .cluster import BIN, PATIENCE_S, Cluster, wait_for
@@ -35,6 +38,21 @@ def address_of(node: int) -> str:
 
 def configure(program: list[str], script: str) -> None:
     subprocess.run(program, input=script, text=True, check=True)
+
+
+def become_alone() -> None:
+    """Starts this script again in new namespaces, unless it is there."""
+    if os.getpid() != 1:
+        os.execvp("unshare", ["unshare", "--net", "--pid", "--kill-child", "--mount-proc", *sys.argv])
+
+
+def run_alone(parser: argparse.ArgumentParser, main: Callable[[argparse.Namespace, Path], None]) -> None:
+    """Calls a script's `main` there, with its arguments and a folder for its cluster."""
+    parser.add_argument("--dir", type=Path, help="for data and logs; by default a temporary folder")
+    arguments = parser.parse_args()
+    become_alone()
+    with tempfile.TemporaryDirectory() as scratch:
+        main(arguments, arguments.dir or Path(scratch))
 
 
 class HostedCluster(Cluster):
