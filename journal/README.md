@@ -49,6 +49,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [slow-nodes](slow-nodes.md): A node finds out that it is slow, and work goes around it.
 - [shares](shares.md): Slower nodes get smaller shares, so that all end together.
 - [stragglers](stragglers.md): Large checkpoints and restarts stop waiting for a node that is briefly late.
+- [late-nodes-checked](late-nodes-checked.md): What a tester (a model) found in the rules for late nodes and in the order of the drain.
 - [disk-path](disk-path.md): Shards go to recycled files by direct I/O, with masked headers in place of a log.
 - [node-ingest](node-ingest.md): A node went from taking in 4.1 GB/s to 9.7, which is half of the goal.
 - [monitoring](monitoring.md): A version's record keeps its times, so that a slow checkpoint can be explained later.

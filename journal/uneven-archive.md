@@ -23,7 +23,7 @@ We had guessed that the bursts were trials' filler, and that packs went twice. B
 
 ## The window and the order
 
-The first 8 MiB of an upload now count only when it ends, and then at its rate, for as long as they took. A run's packs start in the order in which their versions opened. The two were not timed apart.
+The first 8 MiB of an upload now count only when it ends, and then at its rate, for as long as they took. A run's older packs were to start first, but in all these runs their order was [random](late-nodes-checked.md). The two were not timed apart.
 
 | On an idle machine | Before | After |
 |---|---|---|

@@ -1,6 +1,8 @@
 // Reads of one segment from nodes that each fail in a chosen way.
 #include "client/segments/shard_fetch.hpp"
 
+#include <random>
+
 #include "format/frame.hpp"
 #include "format/parity.hpp"
 #include "unit/net/support.hpp"
@@ -64,7 +66,8 @@ class Fetch : public testing::Test {
         if (kind == Reply::wrong) bytes.data()[20 + node] ^= std::byte{1};
         if (request.with_checksum) bytes = append_checksum(bytes);
         if (kind == Reply::garbled) bytes.data()[20 + node] ^= std::byte{1};
-        return reply(bytes);
+        if (delays[node] == 0) return reply(bytes);
+        return void(network.schedule(Millis(delays[node]), [reply, bytes] { reply(bytes); }));
       }
       case Reply::missing:
         return reply(Status{Errc::not_found, "missing"});
@@ -113,6 +116,7 @@ class Fetch : public testing::Test {
   std::array<std::atomic<Reply>, spare + 1> replies{};
   std::array<std::atomic<std::uint32_t>, spare + 1> asked_bytes{};
   std::array<std::atomic<int>, spare + 1> connections{};
+  std::array<std::atomic<int>, spare + 1> delays{};  ///< Of its bytes, in ms.
   std::array<std::atomic<bool>, spare + 1> idle{};
   std::array<std::atomic<int>, spare + 1> offers{};  ///< Requests that it may decline.
   std::array<std::atomic<std::uint64_t>, spare + 1> readers{};
@@ -276,6 +280,23 @@ TEST_F(Fetch, AStragglerThatNothingCanReplaceIsAwaited) {
   EXPECT_TRUE(net::test::eventually([&] { return asked_bytes[5] > shard_bytes; }));
   held[1].take().reply(Buffer::copy_of(shards[1]));
   EXPECT_TRUE(read.get());
+}
+
+TEST_F(Fetch, AnyMixOfLateShardsAndTwoBadOnesGivesTheBytes) {
+  std::mt19937 random(GTEST_FLAG_GET(random_seed));
+  for (int round = 0; round < 20; ++round) {
+    for (NodeId node = 0; node < width; ++node) {
+      replies[node] = Reply::bytes;
+      idle[node] = random() % 8 != 0;
+      delays[node] = random() % 3 == 0 ? static_cast<int>(random() % 1600) : 0;
+    }
+    for (auto bad = random() % 3; bad > 0; --bad) {
+      const Reply kind = std::array{Reply::missing, Reply::damaged, Reply::busy}.at(random() % 3);
+      replies[random() % width] = kind;
+    }
+    const std::uint32_t offset = random() % length;
+    EXPECT_TRUE(reads(offset, 1 + random() % (length - offset))) << round;
+  }
 }
 
 /// Another rank has come first, and is the host's proxy.
