@@ -12,7 +12,8 @@ constexpr std::uint32_t smallest_shard_bytes = 16 * KiB;
 constexpr std::uint32_t fewest_slots = limits::parity_shards + 1;
 // A writer that changes groups opens more connections, so the other must be clearly emptier.
 constexpr double fill_margin_percent = 1.5;
-// So many spread their first segments evenly though each keeps its slots, and so its few connections.
+// So many spread evenly though each keeps its few connections: the slots of its first segment, and the group
+// of its first pack.
 constexpr std::uint32_t many_writers_per_node = 32;
 
 double mean_fill(const commit::ClusterMap& map, const commit::Group& group) {
@@ -66,10 +67,11 @@ std::uint32_t Placer::data_shards() {
 
 std::optional<format::Placement> Placer::place(const format::SegmentId& id, std::uint32_t length) {
   const auto map = links_.map();
-  const bool first = id.offset == 0 && format::ordinal_of(id.pack) == 0;
-  const bool keeps_slots = first && writers_ >= many_writers_per_node * map->nodes.size();
-  const std::uint64_t random = mix(keeps_slots ? spread_ : format::hash_of(id));
-  if (!first) consider_another_group(*map, random);
+  const bool first_pack = format::ordinal_of(id.pack) == 0;
+  const bool first = first_pack && id.offset == 0;
+  const bool keeps_group = first_pack && writers_ >= many_writers_per_node * map->nodes.size();
+  const std::uint64_t random = mix(first && keeps_group ? spread_ : format::hash_of(id));
+  if (!first && !keeps_group) consider_another_group(*map, random);
   const auto choice = open_slots(*map);
   if (!choice) return std::nullopt;
   spared_.clear();

@@ -76,6 +76,20 @@ TEST(Placement, OnlyALargeJobsRanksKeepTheirSlotsFromVersionToVersion) {
   EXPECT_GE(choices(8, true), 8U);
 }
 
+TEST(Placement, ALargeJobsRankKeepsItsGroupForItsFirstPack) {
+  Nodes nodes(64);
+  for (const NodeId node : nodes.holders(0)) nodes.map.nodes[node].fill = 20;
+  nodes.publish();
+  Placer placer(nodes.links, 0, 8000);
+  const auto last_group_in = [&](std::uint32_t pack) {
+    for (std::uint32_t offset = 0; offset < 30 * MiB; offset += MiB)
+      placer.place({{.number = pack}, offset}, MiB);
+    return placer.place({{.number = pack}, 30 * MiB}, MiB).value().group;
+  };
+  EXPECT_EQ(last_group_in(0), 0);
+  EXPECT_NE(last_group_in(1), 0);
+}
+
 TEST(Placement, AMapThatIsInUseStaysAsItWas) {
   Nodes nodes(8);
   nodes.take_down({1});
