@@ -25,7 +25,9 @@ Coordinator::Coordinator(const Settings& settings, Ledger ledger)
       admission_(state_, versions_,
                  [this](const Record& heir) { return repair_.doubted_bases(heir).empty(); }),
       drain_(state_),
-      repair_(state_) {}
+      repair_(state_) {
+  if (settings.short_of_cores) state_.roster.relieve_coordinator();
+}
 
 void Coordinator::forget_told() {
   if (!std::exchange(verdicts_left_, false)) return;
@@ -226,7 +228,10 @@ void Coordinator::answer_all() {
   const auto reply = [&](Ticket ticket, const Ask& ask, std::optional<Answer> given) {
     if (!given) given = answer(state_, versions_, plans, ticket, ask);
     if (!given) return;
-    if (ask.map != state_.roster.map().stamp) given->map = state_.roster.map().news_for(ask.map);
+    const ClusterMap& map = state_.roster.map();
+    // All of a job's ranks are answered in one step. Their nodes have given them maps that are recent enough.
+    const bool in_crowd = ask.forwarded && is_from_crowd(ask, map.nodes.size());
+    if (in_crowd ? map.stamp.outdates(ask.map) : ask.map != map.stamp) given->map = map.news_for(ask.map);
     outbox_.add(ticket, std::move(*given));
   };
   for (const auto& [ticket, ask] : std::exchange(asked_, {})) reply(ticket, ask, std::nullopt);

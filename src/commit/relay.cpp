@@ -20,6 +20,8 @@ constexpr std::size_t unsettled_per_beat = 512;
 constexpr std::size_t most_open = 32'768;
 // The coordinator needs about a tick for so many ranks, and several times as long if each comes alone.
 constexpr std::uint32_t crowd_ranks = 16'384;
+// A home with fewer parties passes on the news of each at once.
+constexpr std::size_t gathered_parties = 8;
 
 void append(auto& from, auto& to) { std::ranges::move(from, std::back_inserter(to)); }
 
@@ -236,7 +238,7 @@ void Relay::pass(Millis elapsed) {
 }
 
 bool Relay::heartbeat_due() const {
-  return term_ != 0 && (mark_.number == 0 || now_ - beaten_ >= timing::node_beat);
+  return term_ != 0 && (mark_.number == 0 || now_ - beaten_ >= timing::node_beat_among(map_.nodes.size()));
 }
 
 bool Relay::in_touch() const { return now_ - served_ < timing::out_of_touch; }
@@ -283,7 +285,21 @@ bool Relay::joins_crowd(PartyId party) const {
          entry.report->writing && entry.report->writing->ranks >= crowd_ranks;
 }
 
+bool Relay::gathers() const {
+  const std::size_t nodes = map_.nodes.size();
+  if (nodes < timing::many_nodes || entries_.size() < gathered_parties || !results_.empty() ||
+      now_ - batched_ >= timing::gathering_among(nodes))
+    return false;
+  const auto may_be_the_last = [this](PartyId party) {
+    const Entry& entry = entries_.at(party);
+    return entry.report && entry.report->writing && entry.report->writing->finished() &&
+           !receipt_can_wait(party);
+  };
+  return std::ranges::none_of(changed_, may_be_the_last);
+}
+
 Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
+  if (!facts && !owes_batch_ && gathers()) return std::exchange(effects_, {});
   if (!facts && !changed_.empty() &&
       std::ranges::all_of(changed_, std::bind_front(&Relay::joins_crowd, this))) {
     std::ranges::copy(std::exchange(changed_, {}), std::back_inserter(unhurried_));
@@ -304,6 +320,7 @@ Batch Relay::next_batch(std::optional<NodeFacts> facts) {
     if (mark_.number > 0) facts->noted.clear();
   }
   owes_batch_ = false;
+  batched_ = now_;
   Batch batch{self_, term_, mark_, std::move(facts), {}, {}, rulings_};
   batch.groups = map_.stamp.groups;
   batch.was_served = unserved_for_ && *unserved_for_ < served_lately;

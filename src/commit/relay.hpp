@@ -92,6 +92,8 @@ class Relay {
   bool receipt_can_wait(PartyId party) const;
   /// Whether it asks to be admitted to a version so large that its ranks go together, once in a tick.
   bool joins_crowd(PartyId party) const;
+  /// Whether its parties' news waits, as it has many and sent a batch just now. A commit never waits so.
+  bool gathers() const;
   Batch next_batch(std::optional<NodeFacts> facts);
   /// Cuts a long list of unsettled transactions down to those whose turn it is.
   void take_turn(NodeFacts& facts);
@@ -119,6 +121,7 @@ class Relay {
   Millis heard_{0};
   Millis served_{0};
   Millis beaten_{0};
+  Millis batched_{0};
   std::string halted_;
   ClusterMap map_;
 

@@ -280,6 +280,9 @@ void NodeSessions::send(ReplyGate& outbox, bool serving, const std::string& halt
     if (changed) ++map_.stamp.serial;
   }
   const bool news = std::exchange(was_serving_, serving) != serving;
+  // Hints of fill and pace change with every node, so among many they wait for each one's next ruling.
+  const bool urgent =
+      std::exchange(told_upheavals_, upheavals_) != upheavals_ || nodes_.size() < timing::many_nodes;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     Node& node = nodes_[id];
     if (const auto broken = std::exchange(node.broken, {})) {
@@ -291,7 +294,7 @@ void NodeSessions::send(ReplyGate& outbox, bool serving, const std::string& halt
       continue;
     }
     // Until every node has had time to report, the map would show too few.
-    if (serving && node.map != map_.stamp) {
+    if (serving && node.map != map_.stamp && (urgent || news || node.draft)) {
       ruling(id).map = map_.news_for(node.map);
       node.map = map_.stamp;
     }

@@ -102,6 +102,8 @@ class NodeSessions {
   /// Chooses which nodes are set aside or get no new segments, by the latest reports. Begin each step with
   /// it.
   void choose_nodes();
+  /// Has wide stripes go without the coordinator's own node, as far as the room allows.
+  void relieve_coordinator() { shares_.relieve(map_.coordinator); }
   /// Call it before room is granted.
   void weigh_slow_nodes(const Demand& demand) {
     if (any_slow_ || !shares_.reliefs().empty()) weigh_pace_against_room(shares_.reliefs(), demand, map_);
@@ -141,6 +143,7 @@ class NodeSessions {
   ClusterMap map_;
   std::optional<NodeId> set_aside_;  ///< It counts as down while its disk hangs.
   std::uint64_t upheavals_ = 1;
+  std::uint64_t told_upheavals_ = 0;
   std::uint64_t damages_ = 0;
   std::uint64_t resizings_ = 0;
   std::uint64_t chosen_at_ = 0;

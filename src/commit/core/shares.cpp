@@ -77,6 +77,12 @@ void Shares::observe(const LiveFacts& nodes, Millis now) {
   last_ = std::move(latest);
 }
 
+void Shares::relieve(NodeId node) {
+  relieved_ = node;
+  reliefs_.resize(std::max<std::size_t>(reliefs_.size(), node + 1));
+  reliefs_[node] = 100;
+}
+
 // A node's peers are the half that took the most. One that took less may just have been sent less, so its
 // share falls only if its bytes also waited longer.
 void Shares::judge(const Intakes& round) {
@@ -90,6 +96,7 @@ void Shares::judge(const Intakes& round) {
 
   rounds_ = std::min(rounds_ + 1, remembered_rounds);
   for (const auto& [node, intake] : round) {
+    if (node == relieved_) continue;
     const double wait = mean_wait_ms(intake);
     const bool late = wait > late_factor * usual_wait + late_ms;
     double speed = intake_rate(intake) / usual_rate;

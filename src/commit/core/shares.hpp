@@ -9,6 +9,8 @@ class Shares {
  public:
   /// Call it with every heartbeat or so.
   void observe(const LiveFacts& nodes, Millis now);
+  /// That node gets no share from now on, whatever its speed.
+  void relieve(NodeId node);
   /// By node, as in NodeView. Empty until some node has had one.
   const std::vector<std::uint8_t>& reliefs() const { return reliefs_; }
 
@@ -23,6 +25,7 @@ class Shares {
   std::uint32_t rounds_ = 0;
   std::vector<double> shares_;
   std::vector<std::uint8_t> reliefs_;
+  std::optional<NodeId> relieved_;
 };
 
 }  // namespace cairn::commit

@@ -23,6 +23,7 @@ struct Settings {
   std::size_t bundle_records = 64;
   std::uint32_t versions_ahead = 1;  ///< See ClusterConfig.
   std::uint32_t many_ranks = 1024;   ///< So many are forgotten only once they have been told of their commit.
+  bool short_of_cores = false;       ///< Its node cannot lead so many others and take shards too.
 };
 
 struct CoordinatorState {

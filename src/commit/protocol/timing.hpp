@@ -1,6 +1,8 @@
 // The protocol's timers. Safety depends on none of their lengths.
 #pragma once
 
+#include <algorithm>
+
 #include "base/clock.hpp"
 
 namespace cairn::commit::timing {
@@ -12,6 +14,17 @@ constexpr Millis node_beat = 100ms;
 constexpr Millis node_silence = 1s;            ///< Then the coordinator counts the node as down.
 constexpr Millis coordinator_silence = 500ms;  ///< Then a node looks for another.
 constexpr Millis out_of_touch = 2s;            ///< Then a node sends its writers elsewhere.
+
+/// From so many nodes on, the coordinator's packets cost more than all else that it does, and are spared at
+/// the price of short delays. See journal/many-nodes.md.
+constexpr std::size_t many_nodes = 64;
+constexpr Millis node_beat_among(std::size_t nodes) {
+  return nodes < 2 * many_nodes ? node_beat : 2 * node_beat;
+}
+/// For how long a node gathers the requests of a large job's ranks.
+constexpr Millis gathering_among(std::size_t nodes) { return std::min(Millis(nodes / 4), node_beat); }
+/// The least time from one of the coordinator's steps to the next.
+constexpr Millis step_among(std::size_t nodes) { return Millis(nodes / many_nodes); }
 
 constexpr Millis writer_beat = 200ms;
 constexpr Millis routine_report = 2s;   ///< The longest that a home keeps mere progress to itself.

@@ -9,6 +9,7 @@ namespace cairn::commit {
 namespace {
 
 constexpr std::size_t most_meeting_records = 65'536;
+constexpr std::size_t crowd_per_node = 8;
 
 const query::Meet& meet_of(const Ask& ask) { return std::get<query::Meet>(ask.query); }
 
@@ -45,6 +46,11 @@ void make_room_for_meeting(CoordinatorState& state, const std::string& run) {
 }
 
 }  // namespace
+
+bool is_from_crowd(const Ask& ask, std::size_t nodes) {
+  const auto* meet = std::get_if<query::Meet>(&ask.query);
+  return meet != nullptr && meet->ranks >= crowd_per_node * nodes;
+}
 
 const MeetingRecord* Meetings::ended(const query::Meet& query, const Grant& caller) const {
   const auto& records = state_.ledger.run(query.run).meetings;

@@ -9,6 +9,9 @@
 
 namespace cairn::commit {
 
+/// Whether it is for a meeting so large that each of these nodes passes on many such requests.
+bool is_from_crowd(const Ask& ask, std::size_t nodes);
+
 /// A new coordinator needs only the records of the meetings that have ended. The rest draw again.
 class Meetings {
  public:

@@ -17,6 +17,8 @@ constexpr Millis search_period = 50ms;
 constexpr Millis recent = 300ms;
 constexpr client::Wait probe_wait{300ms, 1s};
 constexpr Millis handover_wait = 1s;
+// Their heartbeats alone take a fifth of a core.
+constexpr std::size_t nodes_per_busy_core = 32;
 
 // For a catalog of the first release, which left the membership to the configuration.
 Membership members_for(const std::vector<commit::Group>& groups, const ClusterConfig& config) {
@@ -42,7 +44,7 @@ CoordinatorHost::CoordinatorHost(Resources& node, OwnArchive& archive, catalog::
     if (const auto held = term()) held->receive(std::move(batch), peer);
   });
   router.on_call<commit::Ask>([this](commit::Ask question, net::Call<commit::Ask> call) {
-    ask(std::move(question), std::move(call.reply));
+    ask(std::move(question), call.peer, std::move(call.reply));
   });
   serve_now<FindCoordinator>(router, [this](FindCoordinator) -> std::optional<Announce> {
     const RelayHost::Contact contact = relay_.contact();
@@ -67,8 +69,8 @@ std::string CoordinatorHost::problem() const {
   return trouble_.empty() ? "there is no coordinator yet" : "there is no coordinator: " + trouble_;
 }
 
-void CoordinatorHost::ask(commit::Ask question, Callback<commit::Answer> reply) {
-  if (const auto held = term()) return held->ask(std::move(question), std::move(reply));
+void CoordinatorHost::ask(commit::Ask question, std::uint64_t peer, Callback<commit::Answer> reply) {
+  if (const auto held = term()) return held->ask(std::move(question), peer, std::move(reply));
   const RelayHost::Contact contact = relay_.contact();
   if (std::exchange(question.forwarded, true) || contact.silence > commit::timing::out_of_touch) {
     return reply(failure(Errc::unavailable, "node {} says: {}", node_.self, problem()));
@@ -86,9 +88,27 @@ void CoordinatorHost::ask(commit::Ask question, Callback<commit::Answer> reply) 
       reply(std::move(answer));
     };
   }
-  node_.links().call(contact.coordinator.coordinator, Lane::small, question,
-                     {.timeout = std::clamp(question.hold, 0ms, commit::timing::longest_hold) + 10s},
-                     std::move(reply));
+  const bool in_crowd = commit::is_from_crowd(question, node_.links().size());
+  auto pass_on = [this, to = contact.coordinator.coordinator, question = std::move(question),
+                  reply = std::move(reply)]() mutable {
+    node_.links().call(to, Lane::small, question,
+                       {.timeout = std::clamp(question.hold, 0ms, commit::timing::longest_hold) + 10s},
+                       std::move(reply));
+  };
+  in_crowd ? gather(std::move(pass_on)) : pass_on();
+}
+
+void CoordinatorHost::gather(std::function<void()> call) {
+  const std::lock_guard lock(mutex_);
+  gathered_.push_back(std::move(call));
+  if (gathered_.size() > 1) return;
+  node_.links().network().schedule(commit::timing::gathering_among(node_.links().size()), [this] {
+    std::unique_lock taking(mutex_);
+    const auto calls = std::exchange(gathered_, {});
+    taking.unlock();
+    // One that is dropped is answered as unavailable.
+    for (const auto& one : calls) (void)attempt(one);
+  });
 }
 
 void CoordinatorHost::hand_over() {
@@ -155,15 +175,17 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
   registry_.learn(members, {claim.term, 0});
   if (node_.self >= members.size() || members[node_.self].retired())
     fail(Errc::refused, "node {} is not a member of the cluster", node_.self);
-  const commit::Settings settings{.self = node_.self,
-                                  .term = claim.term,
-                                  .incarnation = claim.incarnation,
-                                  .predecessor = claim.predecessor,
-                                  .cold_start = cold_start && founded,
-                                  .lease = node_.config.lease,
-                                  .replace_after = node_.config.replace_after,
-                                  .seed = random_u64(),
-                                  .versions_ahead = node_.config.versions_ahead};
+  const commit::Settings settings{
+      .self = node_.self,
+      .term = claim.term,
+      .incarnation = claim.incarnation,
+      .predecessor = claim.predecessor,
+      .cold_start = cold_start && founded,
+      .lease = node_.config.lease,
+      .replace_after = node_.config.replace_after,
+      .seed = random_u64(),
+      .versions_ahead = node_.config.versions_ahead,
+      .short_of_cores = active_nodes(members).size() >= nodes_per_busy_core * usable_cores()};
   const auto held = std::make_shared<TermHost>(settings, std::move(ledger), metrics_);
   {
     const std::lock_guard lock(mutex_);

@@ -41,7 +41,9 @@ class CoordinatorHost {
   void run(const std::stop_token& stop);
   void find_coordinator();
   void hold(const catalog::Claim& claim, const std::stop_token& stop);
-  void ask(commit::Ask ask, Callback<commit::Answer> reply);
+  void ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply);
+  /// Makes the call a little later, along with others, so that they share their packets.
+  void gather(std::function<void()> call);
   std::shared_ptr<TermHost> term() const;
 
   Resources& node_;
@@ -54,6 +56,7 @@ class CoordinatorHost {
 
   mutable std::mutex mutex_;
   std::shared_ptr<TermHost> term_;
+  std::vector<std::function<void()>> gathered_;
   std::string trouble_;  ///< Why its last term ended, unless it has followed another node since.
   Pool writer_{1};       ///< It starts with the node, as the host may have no thread left when a term begins.
   std::jthread thread_;

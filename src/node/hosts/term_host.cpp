@@ -2,6 +2,7 @@
 
 #include <future>
 
+#include "commit/protocol/timing.hpp"
 #include "monitor/event_log.hpp"
 
 namespace cairn::node {
@@ -36,19 +37,26 @@ void TermHost::disconnected(std::uint64_t peer) {
   });
 }
 
-void TermHost::ask(commit::Ask ask, Callback<commit::Answer> reply) {
-  post([this, ask = std::move(ask), reply = std::move(reply)]() mutable {
-    askers_[++last_ticket_] = std::move(reply);
+void TermHost::ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply) {
+  post([this, ask = std::move(ask), peer, reply = std::move(reply)]() mutable {
+    askers_[++last_ticket_] = {peer, std::move(reply)};
     coordinator_.ask(last_ticket_, std::move(ask));
   });
 }
 
 void TermHost::send(commit::Output output) {
   for (const auto& [node, ruling] : output.rulings) links_.at(node).peer->notify(net::pack(ruling));
-  for (auto& [ticket, answer] : output.answers) {
+  // Answers that follow one another on a connection share their packets.
+  std::vector<std::pair<std::uint64_t, std::size_t>> by_peer;
+  by_peer.reserve(output.answers.size());
+  for (const auto& [ticket, answer] : output.answers)
+    by_peer.emplace_back(askers_.at(ticket).peer, by_peer.size());
+  std::ranges::sort(by_peer);
+  for (const auto& [peer, number] : by_peer) {
     using Reply = Result<commit::Answer>;
-    askers_.extract(ticket).mapped()(answer.not_yet ? Reply(std::move(answer.status))
-                                                    : Reply(std::move(answer)));
+    auto& [ticket, answer] = output.answers[number];
+    askers_.extract(ticket).mapped().reply(answer.not_yet ? Reply(std::move(answer.status))
+                                                          : Reply(std::move(answer)));
   }
   for (const commit::Event& event : output.events) {
     monitor::log_event(event);
@@ -71,11 +79,14 @@ void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_to
     if (written.valid()) written.wait();
   });
   Instant ticked = Clock::now();
+  Instant stepped = ticked;
   while (!stop.stop_requested()) {
+    std::this_thread::sleep_until(stepped + commit::timing::step_among(links_.size()));
     std::unique_lock lock(mutex_);
     posted_.wait_until(lock, stop, ticked + tick_period, [this] { return !events_.empty(); });
     const auto events = std::exchange(events_, {});
     lock.unlock();
+    stepped = Clock::now();
     coordinator_.set_wall_clock(
         std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch()));
     for (const auto& event : events) event();

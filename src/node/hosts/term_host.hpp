@@ -1,6 +1,8 @@
 // Runs the Coordinator for one term: feeds it messages and time, and writes its changes to the catalog.
 #pragma once
 
+#include <unordered_map>
+
 #include "catalog/catalog.hpp"
 #include "commit/coordinator.hpp"
 #include "monitor/metrics.hpp"
@@ -20,13 +22,18 @@ class TermHost {
   /// These are safe on any thread.
   void receive(commit::Batch batch, std::shared_ptr<net::Peer> peer);
   void disconnected(std::uint64_t peer);
-  void ask(commit::Ask ask, Callback<commit::Answer> reply);
+  void ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply);
 
  private:
   struct Link {
     std::shared_ptr<net::Peer> peer;
     commit::SessionMark mark;
     Millis heard{};
+  };
+
+  struct Asker {
+    std::uint64_t peer = 0;
+    Callback<commit::Answer> reply;
   };
 
   void post(std::function<void()> event);
@@ -42,7 +49,7 @@ class TermHost {
   // Only the serving thread touches these.
   commit::Coordinator coordinator_;
   std::map<NodeId, Link> links_;
-  std::map<commit::Ticket, Callback<commit::Answer>> askers_;
+  std::unordered_map<commit::Ticket, Asker> askers_;
   commit::Ticket last_ticket_ = 0;
   Millis awake_{};  ///< The term's age, without this thread's own stalls.
 };

@@ -112,6 +112,13 @@ TEST(Shares, EqualNodesLoseUnderOnePercentToChance) {
   }
 }
 
+TEST(Shares, ANodeThatIsRelievedForGoodStaysSo) {
+  QueuedNodes nodes;
+  nodes.shares.relieve(3);
+  for (int version = 0; version < 5; ++version) nodes.checkpoint();
+  EXPECT_EQ(nodes.shares.reliefs().at(3), 100);
+}
+
 TEST(Shares, ANodeThatIsOnlySentLessGetsNoRelief) {
   QueuedNodes nodes;
   nodes.sync_ms = 2000;
