@@ -7,7 +7,8 @@
 namespace cairn::catalog {
 namespace {
 
-/// The turn of a node that has no seat, or is leaving.
+/// The earliest turn of a node that has no seat, or is leaving. Each polls all nodes, so hundreds of them
+/// take turns by their numbers.
 constexpr std::int64_t last_turn = 20;
 
 }  // namespace
@@ -52,7 +53,8 @@ Nodes Proposer::first_nodes() const {
 Millis Proposer::own_turn() const {
   const Head& head = own_->state.latest();
   const Nodes seats = head.exists() ? head.seats.current : first_nodes();
-  if (!seats.contains(self()) || !members_->at(self()).active()) return last_turn * timing::turn;
+  if (!seats.contains(self()) || !members_->at(self()).active())
+    return std::max<std::int64_t>(last_turn, self()) * timing::turn;
   const auto earlier = [&](NodeId node) { return stands_before(node, self(), head.coordinator.value_or(1)); };
   return timing::turn * std::ranges::count_if(seats, earlier);
 }
