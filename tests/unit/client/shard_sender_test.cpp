@@ -26,7 +26,7 @@ class LateShard : public testing::Test {
     for (NodeId node = 0; node < width; ++node) {
       net::Router router;
       router.on_call<protocol::PutShard>(
-          [this, node](const auto&, auto call) { puts[node].put(call.reply); });
+          [this, node](const auto&, const auto& call) { puts[node].put(call.reply); });
       listening.push_back(net::test::loopback(network.listen(
           net::test::loopback(0), {.on_message = std::bind_front(&net::Router::route, router)})));
     }
