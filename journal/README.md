@@ -49,7 +49,6 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [slow-nodes](slow-nodes.md): A node finds out that it is slow, and work goes around it.
 - [shares](shares.md): Slower nodes get smaller shares, so that all end together.
 - [stragglers](stragglers.md): Large checkpoints and restarts stop waiting for a node that is briefly late.
-- [late-nodes-checked](late-nodes-checked.md): What a tester (a model) found in the rules for late nodes and in the order of the drain.
 - [disk-path](disk-path.md): Shards go to recycled files by direct I/O, with masked headers in place of a log.
 - [node-ingest](node-ingest.md): A node went from taking in 4.1 GB/s to 9.7, which is half of the goal.
 - [monitoring](monitoring.md): A version's record keeps its times, so that a slow checkpoint can be explained later.
@@ -108,6 +107,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 
 - [lab-run](lab-run.md): With 8,000 writers on 64 nodes, packets cost more than metadata.
 - [many-ranks](many-ranks.md): A rank's fixed cost is the cost of waiting.
+- [many-nodes](many-nodes.md): With hundreds of nodes, the coordinator's count of packets is what grows.
 - [restart-at-scale](restart-at-scale.md): The ranks of a crowded host restart through shared connections.
 - [metadata-scale](metadata-scale.md): Homes compress, merge and spill their writers' keys.
 - [message-sizes](message-sizes.md): Lists that could outgrow a message now go in parts.
@@ -146,6 +146,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [catalog-simulation](catalog-simulation.md): The simulators run the real catalog, since a stand-in had hidden a loss.
 - [model](model.md): Spin models of the commit and of the former guard.
 - [catalog-model](catalog-model.md): A model of the register, searched with each rule removed.
+- [release-reading](release-reading.md): Reading 0.5.0 found four faults, all after a deleted run's name was used again.
+- [release-compatibility](release-compatibility.md): Data of 0.4.0 opens whole, and its programs pass, some after the changelog's step.
 - [dependencies](dependencies.md): Each call into a dependency was read beside its documents or source.
 - [design-review](design-review.md): Following a block, a box and a file through the code found bugs at the joins.
 - [caveats](caveats.md): Each caveat of the manual was checked for a silent wrong result.
@@ -153,6 +155,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [administrator-trial](administrator-trial.md): The manual alone led to a cluster whose nodes changed under load.
 - [testing-a-shared-site](testing-a-shared-site.md): A test of steps, deletion and sharing found, among others, pruning by a fast clock.
 - [testing-the-hosts-proxy](testing-the-hosts-proxy.md): A test of shared connections found broken promises, but no wrong byte.
+- [late-nodes-checked](late-nodes-checked.md): A check found that older packs did not drain first, and that unreadable versions starved later ones.
 - [slow-machines](slow-machines.md): Tests that failed only in CI were reproduced under load and with random sleeps.
 - [ci](ci.md): CI failed by chance because it was short of CPU.
 
@@ -161,3 +164,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [baseline](baseline.md): The first working commit, against which later ones are timed.
 - [peers](peers.md): Peers get their best configurations, and the disk has no one speed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Release 0.4.0 stalled 7% longer than 0.3.0, and gave up some availability.
+- [figures-machines](figures-machines.md): Earlier runs on separate machines, with up to 8,000 ranks on 64 nodes.
+- [figures-local](figures-local.md): Earlier runs on one machine, where fixed costs weigh more.
+- [figures-peers](figures-peers.md): Earlier comparisons with other stores, on the same bytes and disk.
+- [figures-interfaces](figures-interfaces.md): What each language and `cairn save` cost beside C++.
+- [figures-scale](figures-scale.md): How metadata grows with keys, versions, writers and nodes.
