@@ -35,6 +35,12 @@ struct Cells {
   Pointer<std::remove_pointer_t<Address>> data;
   Type type = Type::bytes;
   Point strides;
+
+  /// A Target is a Source too.
+  template <class Other, class = std::enable_if_t<std::is_convertible_v<Address, Other>>>
+  operator Cells<Other>() const {
+    return {data, type, strides};
+  }
 };
 using Source = Cells<const void*>;
 using Target = Cells<void*>;

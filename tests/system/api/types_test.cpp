@@ -195,6 +195,23 @@ TEST_F(Api, EveryCallSeesTheTypeOfItsMemory) {
   EXPECT_THROW(array.read(box, cairn::cells_within(box, box, floats, Type::f64, cairn::Order::c)), Invalid);
 }
 
+TEST_F(Api, MemoryThatCanBeReadIntoCanBePutAndKeepsItsType) {
+  using cairn::Type;
+  double memory[] = {0, 1, 2, 3, 4, 5};
+  const cairn::Box row{{1, 0}, {1, 2}};
+  const cairn::Box held{{0, 0}, {3, 2}};
+  const auto as = [&](Type type) {
+    return cairn::cells_within(row, held, memory, type, cairn::Order::fortran);
+  };
+  auto tx = run.begin(1);
+  EXPECT_THROW(tx.put_box("u", row, as(Type::i64)), Invalid);
+  tx.put_box("u", row, as(Type::f64));
+  tx.commit();
+  std::vector<double> read(2);
+  run.open(1).array("u").read(row, {read.data(), Type::f64});
+  EXPECT_EQ(read, (std::vector<double>{1, 4}));
+}
+
 TEST_F(Api, NumbersThatAreHeldAsBytesAreNotTakenForOthers) {
   const std::vector<long double> wide{1.5L, 2.5L};
   const cairn::Box row{{0, 0}, {1, 32}};
