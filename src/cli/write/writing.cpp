@@ -48,7 +48,7 @@ std::string launch_advice(const Arguments& arguments) {
 [[noreturn]] void fail_with_launch_advice(const Arguments& arguments, const Error& error) {
   const auto says = [&](const char* words) { return std::strstr(error.what(), words) != nullptr; };
   // Nothing marks such processes as ranks, so the first has taken the version for its own.
-  if ((says("already has version") || says("has a live writer")) && arguments.declares("--ranks") &&
+  if ((says("IDs only rise") || says("has a live writer")) && arguments.declares("--ranks") &&
       !arguments.has("--ranks") && !client::find_launch()) {
     fail(
         error.code(),
