@@ -109,6 +109,36 @@ would then compile everything again.
 The roots shared the host's kernel and ran no systemd, so the unit and the masking of etcd's service were not exercised here.
 The commands that need `ssh`, several hosts or Slurm were not run. `bench/advice.py` and the catalog's figures were not measured again.
 
+## The rewritten manual, read by a newcomer
+
+A tester (a model) who had seen no source followed the README and the tutorial of 0.5.0, and then worked from the manual alone on a local cluster.
+Every task succeeded, and the tutorial printed what it shows.
+
+- An MPI heat solver saved in the background, was killed on 4 ranks and went on with 3. Its result had the digest of an undisturbed run on 2.
+  It still did after a rewind, a run on 5 ranks under a retention rule, and the loss of all six folders.
+- Python read a slice and a cell's history. An MPI-IO program ran under `cairn exec`, was killed, and restarted on other rank counts.
+- A credential and a quota refused what they should. Both survived the recovery, as did a pin and the rule. A node came back from a deleted folder.
+
+| Where it got lost | What changed |
+|---|---|
+| `pkg-config` did not know Cairn, even after `make install`. The library's page sent it to the administrators' pages, and none named `PKG_CONFIG_PATH` | Both pages give the commands |
+| `put_box(..., cells_within(..., u.data(), ...))` did not compile, as the vector was not const. The guide avoided that with a const pointer, and did not say why | A `Target` converts to a `Source` |
+| No C++ example restarted into boxes with ghost cells | The guide's does |
+| It expected `step:200` to find `chk00200.dat` under `cairn exec`, where that is step 2 | The guide says that steps count checkpoints |
+| The tutorial's refused save ended with advice about `--rank`, which was beside the point. The advice was chosen by words that two messages share | Of those two, only an ID that is out of order gets it |
+| A spool folder that did not exist drew no message | The guide says to create it, and that nothing is reported until a wait lasts 5 s |
+| An issued credential's file lacked the administrator's `spool` | The page says to add it |
+| It had to print a `Sample` to find its fields. The `python3` on its path was not the one with Debian's NumPy | The example uses the fields, and the page names `/usr/bin/python3` |
+| "Run `cairn up` in place of `stop`" does not stop a node for a new disk, and the loss of all folders had one clause | Both have their steps |
+| The tutorial showed `BUFFERED`, `PARENT`, `base` and a `STORED` above `SIZE` before any was explained. The concepts lacked "spool" and "stage" | They are defined |
+
+The three diagrams of the concepts render in Mermaid 11. But the first had three nodes where a cluster needs four, and the second's "any one node may fail" read as a warning.
+The third said that a read stages a version back, a term that the page never defined. All three were changed.
+
+`run.history` gave `buffered=False` for versions in the buffer, which looked like a bug. The field's own documentation says that only `versions` fills it in.
+
+The solver had 11 MiB a version, which fits the library's memory, so this says nothing of a spool under pressure. C, Fortran, Slurm and real hosts were not tried.
+
 ## Rules that the user's manual leaves out
 
 `up` holds the ports that it chooses until it exits, so clusters of any users can start at the same time. Nothing holds the ports
