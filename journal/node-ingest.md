@@ -129,6 +129,10 @@ None saves CPU beyond the noise, and the larger allowance would delay small read
 The rest is spread as above. With 3 GB the stall was 0.45 and 0.44 s, against the floor's 0.39 and 0.40, or 1.1 to 1.15 times. But that floor is a third slower for each GB than one
 of 8 GB on another day, against which these stalls would be about 1.2 to 1.6 times. So the aim of 1.25 is not shown.
 
+**Is a pass needless?** This is computed from the figures above, with no new run. A borrowed byte is read once for its checksum and parity, sealed, and copied into the socket. The node copies it out, opens it,
+checks it and writes it. TLS or a promise needs each of these. `put` adds one copy, which `put_borrowed` spares. The floor makes only the kernel's three, and for 14 shards in place of 16: 1.35 / 1.14, or 1.18 s a GB.
+So where both are bound by the same cores, the roofline is 1.81 / 1.18, or **1.5 times the floor, and 1.25 cannot be met with TLS.** Without the cipher it is 1.3. Lower ratios mean that the floor was bound by something else.
+
 ## The first attempt
 
 The example site needs 6.9 GB/s into each node. The aim was 13 GB/s on 12 cores with TLS, at 1.3 times the CPU time of

@@ -2,7 +2,6 @@
 
 #include <atomic>
 #include <condition_variable>
-#include <cstdint>
 #include <memory>
 #include <mutex>
 #include <stop_token>
@@ -13,24 +12,16 @@ namespace cairn::client {
 /// waiting for room cannot starve the one before it in the line.
 class MemoryPool {
  public:
-  static constexpr std::size_t unlimited = SIZE_MAX;
-
   /// Gives its bytes back when the last copy goes.
   using Piece = std::shared_ptr<void>;
-  struct Count {
-    std::size_t held = 0;
-    std::size_t most = unlimited;
-  };
   /// Counts one transaction's pieces.
-  using Account = std::shared_ptr<Count>;
+  using Account = std::shared_ptr<std::size_t>;
 
   explicit MemoryPool(std::size_t bytes) : shared_(std::make_shared<Shared>()) { shared_->total = bytes; }
 
-  static Account open_account() { return std::make_shared<Count>(); }
+  static Account open_account() { return std::make_shared<std::size_t>(0); }
   /// Blocks. Throws Unavailable if a stop is requested.
   Piece take(std::size_t bytes, const Account& account, const std::stop_token& stop);
-  /// From now on, `take` also waits while the account has so many pieces.
-  void limit(const Account& account, std::size_t pieces);
   std::size_t unused() const;
   std::size_t total() const { return shared_->total; }
   /// Of all accounts.

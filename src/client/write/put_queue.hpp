@@ -27,9 +27,6 @@ class PutQueue {
   void borrow(std::string_view key, ByteView bytes, const Layout& layout);
   /// Returns the block's size.
   std::uint64_t stream(Piece piece, const Source& source);
-  /// While on, one batch is filled as another is taken, and no more. For a time in which the taker waits for
-  /// nothing but a core, so that further copies would only touch fresh pages. For any thread.
-  void keep_short(bool on) { memory_.limit(account_, on ? 2 : MemoryPool::unlimited); }
   /// No more will be put.
   void close();
 

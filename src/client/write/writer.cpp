@@ -249,13 +249,11 @@ void Writer::await_host_turn(std::uint64_t bytes) {
   if (stop_.stop_requested()) return;
   turn.end_when_idle(context_.session.network, thread_);
   host_turn_ = std::move(turn);
-  intake_.keep_short(true);  // See journal/first-version.md.
 }
 
 void Writer::end_host_turn() {
   const std::lock_guard lock(mutex_);
   host_turn_.reset();
-  intake_.keep_short(false);
 }
 
 void Writer::count_put(std::uint64_t bytes) {
