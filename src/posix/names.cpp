@@ -1,11 +1,19 @@
 #include "posix/names.hpp"
 
+#include <alloca.h>
 #include <fcntl.h>
 #include <fnmatch.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <charconv>
+#include <climits>
+#include <clocale>
+#include <cstring>
 #include <filesystem>
+#include <ranges>
 
+#include "base/file.hpp"
 #include "base/result.hpp"
 #include "base/text.hpp"
 #include "client/tree/tree.hpp"
@@ -15,8 +23,16 @@ namespace {
 
 namespace fs = std::filesystem;
 
-bool fits(std::string_view pattern, std::string_view text) {
-  return ::fnmatch(std::string(pattern).c_str(), std::string(text).c_str(), FNM_PATHNAME | FNM_PERIOD) == 0;
+bool fits(std::string_view pattern, std::string_view text, int flags = FNM_PATHNAME | FNM_PERIOD) {
+  char* first = static_cast<char*>(alloca(pattern.size() + text.size() + 2));
+  char* second = first + pattern.size() + 1;
+  *std::ranges::copy(pattern, first).out = 0;
+  *std::ranges::copy(text, second).out = 0;
+  // fnmatch allocates in other locales. This one is a constant of glibc's.
+  const locale_t programs = ::uselocale(::newlocale(LC_ALL_MASK, "C", nullptr));
+  const int code = ::fnmatch(first, second, flags);
+  ::uselocale(programs);
+  return code == 0;
 }
 
 /// As many parts from the start of `path` as `model` has, or all if it has fewer.
@@ -30,10 +46,9 @@ std::string_view as_deep_as(std::string_view model, std::string_view path) {
 /// MPI libraries keep their locks and shared pointers beside a file, for as long as it is open. So does
 /// NFS with an open file that has been deleted.
 bool is_transient(std::string_view name) {
-  const std::string leaf = files::name_in_parent(name);
-  return ::fnmatch("*.locktest.[0-9]*", leaf.c_str(), 0) == 0 ||
-         ::fnmatch("*-[0-9]*-[0-9]*.lock", leaf.c_str(), 0) == 0 || fits(".*.shfp.*", leaf) ||
-         fits(".nfs[0-9a-f]*", leaf);
+  const std::string_view leaf = name.substr(name.rfind('/') + 1);
+  return fits("*.locktest.[0-9]*", leaf, 0) || fits("*-[0-9]*-[0-9]*.lock", leaf, 0) ||
+         fits(".*.shfp.*", leaf) || fits(".nfs[0-9a-f]*", leaf);
 }
 
 std::string without_last_slash(const fs::path& path) {
@@ -42,13 +57,57 @@ std::string without_last_slash(const fs::path& path) {
   return text;
 }
 
-/// After a link, ".." does not lead back, so the file system is asked about all up to the last one.
-fs::path without_steps_back(const fs::path& path, std::error_code& failed) {
-  const std::size_t last = path.native().rfind("/../");
-  if (last == std::string::npos) return path;
-  const fs::path rest = path.native().substr(last + 3);
-  return fs::canonical(path.native().substr(0, last + 3), failed) / rest.relative_path();
-}
+/// An absolute path with no ".", ".." or last slash, so the root's is empty. It never allocates.
+class PlainPath {
+ public:
+  std::string_view text() const { return {text_, size_}; }
+
+  bool go_to(int folder) {
+    if (folder == AT_FDCWD) {
+      size_ = ::getcwd(text_, sizeof text_) == nullptr ? 0 : std::strlen(text_);
+    } else {
+      char link[32] = "/proc/self/fd/";
+      std::to_chars(link + std::strlen(link), std::end(link), folder);
+      size_ = std::max<ssize_t>(0, ::readlink(link, text_, sizeof text_ - 1));
+    }
+    if (size_ == 0) return false;
+    if (text() == "/") size_ = 0;
+    return true;
+  }
+
+  bool walk(std::string_view path) {
+    for (const auto letters : std::views::split(path, '/')) {
+      const std::string_view part(letters.begin(), letters.end());
+      if (part.empty() || part == ".") continue;
+      if (size_ + 1 + part.size() >= sizeof text_) return false;
+      text_[size_++] = '/';
+      size_ += part.copy(text_ + size_, part.size());
+      // After a link, ".." does not lead back.
+      if (part == ".." && !follow_links()) return false;
+    }
+    return true;
+  }
+
+  bool follow_links_in_parent() {
+    const std::size_t slash = text().rfind('/');
+    char leaf[NAME_MAX];
+    if (slash == 0 || slash == std::string_view::npos) return true;
+    if (size_ - slash - 1 > sizeof leaf) return false;
+    const std::size_t leaf_size = text().copy(leaf, sizeof leaf, slash + 1);
+    size_ = slash;
+    return follow_links() && walk({leaf, leaf_size});
+  }
+
+ private:
+  bool follow_links() {
+    text_[size_] = 0;
+    const Descriptor folder(::open(text_, O_PATH | O_CLOEXEC));
+    return folder && go_to(folder.get());
+  }
+
+  char text_[PATH_MAX]{};
+  std::size_t size_ = 0;
+};
 
 }  // namespace
 
@@ -74,33 +133,24 @@ Names::Names(const Settings& settings)
 
 std::string Names::path_of(std::string_view name) const { return home_ + std::string(name); }
 
-std::optional<std::string> Names::of_interest(const std::string& path) const {
+std::optional<std::string> Names::of_interest(std::string_view path) const {
   if (!path.starts_with(home_)) return std::nullopt;
-  std::string name = path.substr(home_.size());
-  return matches(name) || is_end(name) ? std::optional(std::move(name)) : std::nullopt;
+  const std::string_view name = path.substr(home_.size());
+  return matches(name) || is_end(name) ? std::optional<std::string>(name) : std::nullopt;
 }
 
 std::optional<std::string> Names::find(int folder, const char* path) const {
-  std::error_code failed;
-  fs::path whole = path;
-  if (whole.is_relative()) {
-    whole = (folder == AT_FDCWD ? fs::current_path(failed)
-                                : fs::read_symlink(fmt::format("/proc/self/fd/{}", folder), failed)) /
-            whole;
-    if (failed) return std::nullopt;
-  }
-  const fs::path normal = without_last_slash(without_steps_back(whole, failed));
-  if (failed) return std::nullopt;
-  if (auto name = of_interest(normal)) return name;
+  PlainPath whole;
+  if ((*path != '/' && !whole.go_to(folder)) || !whole.walk(path)) return std::nullopt;
+  if (auto name = of_interest(whole.text())) return name;
 
   // Links may lead into the working folder. Following them asks the file system, so most paths are spared.
-  const auto is_promising = [&](const fs::path& part) {
-    return std::ranges::any_of(last_parts_,
-                               [&](const std::string& last) { return fits(last, part.native()); });
+  const auto is_promising = [&](const auto& part) {
+    return std::ranges::any_of(
+        last_parts_, [&](const std::string& last) { return fits(last, {part.begin(), part.end()}); });
   };
-  if (std::none_of(normal.begin(), normal.end(), is_promising)) return std::nullopt;
-  const fs::path parent = fs::canonical(normal.parent_path(), failed);
-  return failed ? std::nullopt : of_interest(parent / normal.filename());
+  if (std::ranges::none_of(std::views::split(whole.text(), '/'), is_promising)) return std::nullopt;
+  return whole.follow_links_in_parent() ? of_interest(whole.text()) : std::nullopt;
 }
 
 std::optional<std::string_view> Names::top_of(std::string_view name) const {

@@ -17,7 +17,8 @@ class Names {
 
   const std::string& home() const { return home_; }
   std::string path_of(std::string_view name) const;
-  /// The name of what a call like openat means, if that is a checkpoint's or ends one.
+  /// The name of what a call like openat means, if that is a checkpoint's or ends one. For any other
+  /// path it neither allocates nor locks, as the caller may be a signal handler.
   std::optional<std::string> find(int folder, const char* path) const;
 
   /// The outermost file or folder on the way to `name` that --match names.
@@ -34,7 +35,7 @@ class Names {
   bool is_spelled_out(std::string_view name) const;
 
  private:
-  std::optional<std::string> of_interest(const std::string& path) const;
+  std::optional<std::string> of_interest(std::string_view path) const;
 
   std::string home_;
   std::vector<std::string> match_;

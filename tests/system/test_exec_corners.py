@@ -13,9 +13,14 @@ pytestmark = preloadable
 PATCHED = b"01234567size2345time" + b"0123456789" * 98
 
 
+def compiled(site: Site, name: str) -> Path:
+    program = site.folder.with_name(name)
+    subprocess.run([f"mpicc.{site.mpi}", PROGRAMS / f"{name}.c", "-o", program], check=True)
+    return program
+
+
 def run_case(site: Site, case: str, succeeds: bool = True) -> str:
-    program = site.folder.with_name("corners")
-    subprocess.run([f"mpicc.{site.mpi}", PROGRAMS / "corners.c", "-o", program], check=True)
+    program = compiled(site, "corners")
     return site.exec(2, ["--match", "chk*", "--end", "done"], program, case, succeeds=succeeds)
 
 
@@ -37,3 +42,16 @@ def test_calls_with_large_counts_order_and_commit(shared: Cluster, run: str, tmp
 def test_a_rare_wide_call_is_refused(shared: Cluster, run: str, tmp_path: Path) -> None:
     site = Site(shared, run, tmp_path / "job")
     assert "ungetwc: this call cannot work" in run_case(site, "wide", succeeds=False)
+
+
+@pytest.mark.parametrize("mpi", ["mpich", "openmpi"])
+def test_calls_with_arrays_of_counts_tell_sizes(shared: Cluster, run: str, tmp_path: Path, mpi: str) -> None:
+    site = Site(shared, run, tmp_path / "job", mpi)
+    site.exec(2, ["--match", "chk", "--end", "done"], compiled(site, "count_arrays"))
+    assert [site.files(version) for version in site.saved()] == [{"chk": b"\0ab" * 6}]
+
+
+def test_a_signal_handler_may_use_other_files(shared: Cluster, run: str, tmp_path: Path) -> None:
+    site = Site(shared, run, tmp_path / "job")
+    site.exec(1, ["--match", "out/*", "--end", "done"], compiled(site, "handler"))
+    assert [site.files(version) for version in site.saved()] == [{"out/chk": b"a"}]

@@ -108,8 +108,8 @@ int refuse_call(const char* call, int descriptor, const char* way_on) {
   });
 }
 
-int open_path(const char* call, int folder, const char* path, int flags, mode_t mode,
-              const std::function<int()>& real) {
+int open_path_by(const char* call, int folder, const char* path, int flags, mode_t mode,
+                 const std::function<int()>& real) {
   if (path != nullptr && !Inside::now() && job_runs()) check_is_no_back_door(call, path);
   const bool writes = (flags & O_ACCMODE) != O_RDONLY;
   const auto name = name_for_call(call, folder, path, writes && (flags & O_TMPFILE) != O_TMPFILE);

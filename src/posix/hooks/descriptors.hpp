@@ -27,8 +27,13 @@ auto with_file(const char* call, int descriptor, const Work& work) -> decltype(w
 int refuse_call(const char* call, int descriptor, const char* way_on);
 
 /// What the hooks of open do. `real` is the C library's call.
-int open_path(const char* call, int folder, const char* path, int flags, mode_t mode,
-              const std::function<int()>& real);
+int open_path_by(const char* call, int folder, const char* path, int flags, mode_t mode,
+                 const std::function<int()>& real);
+/// A std::function would copy a lambda to the heap.
+template <class Real>
+int open_path(const char* call, int folder, const char* path, int flags, mode_t mode, const Real& real) {
+  return open_path_by(call, folder, path, flags, mode, std::cref(real));
+}
 /// Just before the program closes a descriptor.
 void before_close(const char* call, int descriptor);
 void before_closing_all(const char* call, unsigned first, unsigned last);

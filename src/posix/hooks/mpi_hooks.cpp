@@ -1,7 +1,9 @@
 // The calls of MPI that start the job, order its writes, and hold its meetings.
 #include <fcntl.h>
 
+#include <bit>
 #include <cstring>
+#include <list>
 #include <thread>
 
 #include "base/text.hpp"
@@ -76,15 +78,74 @@ class LargeCall {
     most_ = std::numeric_limits<int>::max();
   }
 
+  bool stands_in() const { return most_ == std::numeric_limits<int>::max(); }
+
+  /// One that the call ignores may be negative.
+  void check(std::int64_t count) const {
+    if (count > most_) stop(name_, "the program's MPI takes no count of 2^31 or more");
+  }
+
   void* address_for(std::initializer_list<Word> counts) const {
-    if (std::max(counts) > most_) stop(name_, "the program's MPI takes no count of 2^31 or more");
+    for (const Word count : counts) check(static_cast<std::int64_t>(count));
     return address_;
   }
 
  private:
   const char* name_;
   void* address_;
-  Word most_ = ~Word{0};
+  std::int64_t most_ = std::numeric_limits<std::int64_t>::max();
+};
+
+template <SymbolName Query>
+int ask_about(Word communicator) {
+  static const auto query = reinterpret_cast<int (*)(Word, int*)>(needed_from_mpi(Query.text));
+  int answer = 0;
+  query(communicator, &answer);
+  return answer;
+}
+
+bool joins_groups(Word communicator) {
+  return ask_about<SymbolName("PMPI_Comm_test_inter")>(communicator) != 0;
+}
+
+int members_in(Word communicator) { return ask_about<SymbolName("PMPI_Comm_size")>(communicator); }
+
+int peers_in(Word communicator) {
+  return joins_groups(communicator) ? ask_about<SymbolName("PMPI_Comm_remote_size")>(communicator)
+                                    : members_in(communicator);
+}
+
+/// 0 unless this rank is the root. In both families, MPI_ROOT is below -2 and MPI_PROC_NULL is not.
+int peers_of_root(Word root, Word communicator) {
+  const int rank = static_cast<int>(root);
+  const bool is_root =
+      joins_groups(communicator) ? rank < -2 : rank == ask_about<SymbolName("PMPI_Comm_rank")>(communicator);
+  return is_root ? peers_in(communicator) : 0;
+}
+
+/// MPI_IN_PLACE is 1 in one family, and -1 in the other.
+bool is_in_place(Word buffer) { return buffer == 1 || buffer == ~Word{0}; }
+
+/// Arrays of counts as a call's stand-in takes them.
+class IntArrays {
+ public:
+  explicit IntArrays(const LargeCall& call) : call_(call) {}
+
+  /// Points each of these arguments to a copy of its array.
+  void narrow(int length, std::initializer_list<Word*> arguments) {
+    for (Word* argument : arguments) {
+      std::vector<int>& copy = copies_.emplace_back();
+      for (const std::int64_t count : std::span(std::bit_cast<const std::int64_t*>(*argument), length)) {
+        call_.check(std::abs(count));
+        copy.push_back(static_cast<int>(count));
+      }
+      *argument = reinterpret_cast<Word>(copy.data());
+    }
+  }
+
+ private:
+  const LargeCall& call_;
+  std::list<std::vector<int>> copies_;
 };
 
 bool is_of_all(const char* call, Word communicator) {
@@ -412,8 +473,7 @@ int finalise(const Call& call) {
     if (when) before_signal(#name #C);                                                                       \
     return Next(name, __VA_ARGS__)(a, b, c, d, e, f, g, h, i, j, k, l, m);                                   \
   }
-// The letters after a name are its counts, and give it a hook with _c. Nothing could stand in for one that
-// takes arrays of counts.
+// The letters after a name are its counts, and give it a hook with _c.
 #define SIGNAL_FORMS(name, when, ...) \
   SIGNAL_AS(name, , NEXT_SMALL, when) __VA_OPT__(SIGNAL_AS(name, _c, NEXT_LARGE, when, __VA_ARGS__))
 #define SIGNAL(name, ...) \
@@ -422,6 +482,18 @@ int finalise(const Call& call) {
 #define RARE_SIGNAL(name, ...)                               \
   SIGNAL_FORMS(MPI_##name, has_unposted_writes, __VA_ARGS__) \
   SIGNAL_FORMS(PMPI_##name, has_unposted_writes, __VA_ARGS__)
+// The form with _c of a blocking call that takes arrays of counts.
+#define ARRAY_SIGNAL_AS(name, count, ...)                                                                  \
+  HOOK(int, name##_c, Word a, Word b, Word c, Word d, Word e, Word f, Word g, Word h, Word i) {            \
+    before_signal(#name "_c");                                                                             \
+    static const LargeCall real(#name "_c", #name);                                                        \
+    IntArrays arrays(real);                                                                                \
+    if (real.stands_in()) (__VA_ARGS__);                                                                   \
+    return reinterpret_cast<decltype(&cairn_hook_##name##_c)>(real.address_for({count}))(a, b, c, d, e, f, \
+                                                                                         g, h, i);         \
+  }
+#define ARRAY_SIGNAL(name, ...) \
+  ARRAY_SIGNAL_AS(MPI_##name, __VA_ARGS__) ARRAY_SIGNAL_AS(PMPI_##name, __VA_ARGS__)
 
 // Fortran's bindings call the names with a P.
 MPI_HOOKS()
@@ -453,6 +525,12 @@ SIGNAL(Ibarrier)
 SIGNAL(Ibcast, b)
 SIGNAL(Iallreduce, c)
 SIGNAL(Win_fence)
+ARRAY_SIGNAL(Gatherv, b, arrays.narrow(peers_of_root(h, i), {&e, &f}))
+ARRAY_SIGNAL(Scatterv, f, arrays.narrow(peers_of_root(h, i), {&b, &c}))
+ARRAY_SIGNAL(Allgatherv, b, arrays.narrow(peers_in(h), {&e, &f}))
+ARRAY_SIGNAL(Alltoallv, 0, arrays.narrow(is_in_place(a) ? 0 : peers_in(i), {&b, &c}),
+             arrays.narrow(peers_in(i), {&f, &g}))
+ARRAY_SIGNAL(Reduce_scatter, 0, arrays.narrow(members_in(f), {&c}))
 RARE_SIGNAL(Ibsend, b)
 RARE_SIGNAL(Irsend, b)
 RARE_SIGNAL(Alltoallw)
@@ -495,10 +573,10 @@ RARE_SIGNAL(Dist_graph_create)
 RARE_SIGNAL(Dist_graph_create_adjacent)
 RARE_SIGNAL(Intercomm_create)
 RARE_SIGNAL(Intercomm_merge)
-RARE_SIGNAL(Win_create)
+RARE_SIGNAL(Win_create, c)
 RARE_SIGNAL(Win_create_dynamic)
-RARE_SIGNAL(Win_allocate)
-RARE_SIGNAL(Win_allocate_shared)
+RARE_SIGNAL(Win_allocate, b)
+RARE_SIGNAL(Win_allocate_shared, b)
 RARE_SIGNAL(Win_free)
 RARE_SIGNAL(Win_post)
 RARE_SIGNAL(Win_complete)

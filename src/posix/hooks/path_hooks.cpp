@@ -32,7 +32,8 @@ int look_at_file_system(const char* path, struct statfs* about, int (*real)(cons
   return code;
 }
 
-int remove_path(const char* call, int folder, const char* path, const std::function<int()>& real) {
+template <class Real>
+int remove_path(const char* call, int folder, const char* path, const Real& real) {
   const auto name = name_for_call(call, folder, path);
   if (!name) return real();
   return with_job(call, [&](Job& job) { return has_stub(job, *name) ? remove_stub(job, *name) : real(); });

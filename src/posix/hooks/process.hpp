@@ -21,7 +21,8 @@ class Inside {
   static bool now() { return is_inside; }
 
  private:
-  static inline thread_local bool is_inside = false;
+  // In the usual model, the first use after a dlopen may allocate.
+  [[gnu::tls_model("initial-exec")]] static inline thread_local bool is_inside = false;
   bool was_;
 };
 
