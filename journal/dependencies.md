@@ -178,9 +178,23 @@ over 10 s, the program waited and got the right byte. Only Linux 7.3 was tried.
 
 ### Left open
 
-- Under `cairn exec`, calls that take a path use `malloc`, so one in a signal handler can hang. A timer of 200 µs showed it.
 - With `MPI_THREAD_MULTIPLE`, a job still hangs if only some ranks make a barrier in the thread that called `MPI_Init`.
-- The `_c` forms that take arrays of counts, such as `MPI_Gatherv_c`, and those that make windows have no hook. They do not tell other ranks how far a file has been written.
+- `MPI_Alltoallw_c`, the nonblocking and neighbour `_c` forms with arrays of counts, `MPI_Isendrecv` and `MPI_Pready` have no hook. They do not tell other ranks how far a file has been written. The rare calls that have a hook tell it only while there are writes to post.
 - AWS's text demands `Content-MD5` for a batch of deletions, and Cairn sends a CRC32C. A server that insists gets a request for each key, which is only slower.
 - `open(2)` warns against a fork during direct I/O. The spool's checksums would then fail the version. This was not staged.
 - A spool needs `O_TMPFILE` and `fallocate` of its file system.
+
+### A second reading of `cairn exec`
+
+Another tester (a model) checked those fixes, and took up what they had left.
+
+| Problem | Evidence | Now |
+|---|---|---|
+| `MPI_Gatherv_c` and its like had no hook | **Wrong bytes were committed** under MPICH: after such a call, a rank took an old size for the file's end | The five common blocking calls and those that make windows have hooks. Under an older MPI the arrays are copied to ints. A refusal there would break mpi4py's portable builds |
+| Calls on other files were unsafe in a signal handler | A handler reached `malloc` | Paths are resolved in 4 KiB of stack, and matched in the C locale, as `fnmatch` may allocate in others. No `std::function` holds a large lambda. Symbols are looked up at load |
+| The stand-in for a `_c` form took a negative count, which a call may ignore, for a huge one | Reading | Counts are signed |
+
+A cheap test of each part of a path, in front of the old code, would not have done: `--match 'out/*'` ends in a part that fits every name.
+
+The nonblocking forms were left, as their copies would have to live until the request completes. So was the hang with `MPI_THREAD_MULTIPLE`. A rank cannot know in which thread
+another makes the call. If every thread held meetings, two could start them in different orders on two ranks, and a refusal would stop programs that work.
