@@ -166,6 +166,9 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [baseline](baseline.md): The first working commit, against which later ones are timed.
 - [peers](peers.md): Peers get their best configurations, and the disk has no one speed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Release 0.4.0 stalled 7% longer than 0.3.0, and gave up some availability.
+- [goals](goals.md): Every goal of 0.5.0, met or missed.
+- [release-figures](release-figures.md): Every run behind the figures of 0.5.0, beside earlier commits and other stores.
+- [benchmark-method](benchmark-method.md): How `cairn bench` makes its data and takes its times.
 - [figures-machines](figures-machines.md): Earlier runs on separate machines, with up to 8,000 ranks on 64 nodes.
 - [figures-local](figures-local.md): Earlier runs on one machine, where fixed costs weigh more.
 - [figures-peers](figures-peers.md): Earlier comparisons with other stores, on the same bytes and disk.
