@@ -5,7 +5,7 @@ virtual machine with 32 AMD EPYC cores, whose host has other tenants. Commas par
 
 ## Against earlier commits
 
-`bench/job.sh` was copied into each old checkout, and the two commits ran in turn, each job on a new cluster.
+`bench/job.sh` was copied into the old checkout, and the two commits ran in turn, each job on a new cluster.
 
 **0.4.0 (f9f4f70) and 1878c16,** both with TLS:
 
@@ -21,6 +21,7 @@ virtual machine with 32 AMD EPYC cores, whose host has other tenants. Commas par
 | | New | 6.06 6.39, 6.09 6.40, 6.07 6.41 | 6.16, 6.54, 6.27 | 229, 163, 166 | 7.2, 8.2, 7.7 | 4.8, 5.5, 4.8 |
 
 The disk [has no one speed](peers.md#the-disk-has-no-one-speed), and slowed under both commits, so its third stalls say little about either.
+The first working version, 23e1782, was not run again. It was last timed beside 6692568, on [one machine](figures-local.md#against-baseline) and on [capped links](figures-machines.md#16-nodes-32-ranks).
 
 ## The default effort leaves a gain unused
 
