@@ -141,13 +141,13 @@ def test_history_follows_the_line_and_refuses_a_misspelt_name(run: cairn.Run) ->
     assert [(info.parent, info.abandoned) for info in run.versions()] == [
         (None, False), (1, True), (2, True), (1, False), (4, False)]
     assert run.open(3).info.abandoned
-    subprocess.run(["cairn", "rewind", run.name, "step:90", "--take-over"], check=True)
-    assert [(one.version.version, one.value) for one in run.history("density", [0])] == [(1, 60), (6, 90)]
     for name in ("densty", "notes"):
         with pytest.raises(cairn.NotFound, match=name):
             run.history(name, [0])
     assert [one.value for one in run.history("density", [7])] == [None] * 3
     assert run.history("density", [0], first=6) == []
+    subprocess.run(["cairn", "rewind", run.name, "step:90", "--take-over"], check=True)
+    assert [(one.version.version, one.value) for one in run.history("density", [0])] == [(1, 60), (6, 90)]
 
 
 def test_history_through_versions_on_a_base(run: cairn.Run) -> None:
