@@ -202,7 +202,7 @@ void Leader::tick(const Membership& members, Millis replace_after, Calls& calls,
 
   Availability nodes;
   for (auto& [node, follower] : followers_) {
-    if (now - follower.answered >= timing::call)
+    if (now - follower.answered >= silence_among(members.size(), timing::call))
       nodes.silent[node] = now - follower.answered;
     else if (follower.ready())
       nodes.ready.insert(node);
@@ -220,7 +220,7 @@ void Leader::tick(const Membership& members, Millis replace_after, Calls& calls,
   }
   // A slow disk gets the whole time of its call, or a large write could never end.
   const auto recent = [&](const Follower& follower) {
-    return follower.writing != 0 || now - follower.granted < timing::patience;
+    return follower.writing != 0 || now - follower.granted < silence_among(members.size(), timing::patience);
   };
   if (!recent(followers_.at(self_))) defeat_ = "its own copy of the catalog does not answer";
   if (!quorum_of(recent)) defeat_ = "too few of the catalog's members answer it";

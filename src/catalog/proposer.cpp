@@ -41,7 +41,8 @@ void Proposer::receive(NodeId node, Ticket ticket, const std::optional<Reply>& r
 }
 
 std::optional<Heard> Proposer::heard() const {
-  const bool fresh = own_ && own_->heard && own_->heard->silence < timing::vacancy;
+  const bool fresh =
+      own_ && own_->heard && own_->heard->silence < silence_among(members_->size(), timing::vacancy);
   return fresh && own_->heard->node != self() ? own_->heard : std::nullopt;
 }
 

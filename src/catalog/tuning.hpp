@@ -1,8 +1,8 @@
 // The catalog's timers and sizes. Safety depends on none of them.
 #pragma once
 
-#include "base/clock.hpp"
 #include "base/limits.hpp"
+#include "base/slack.hpp"
 
 namespace cairn::catalog {
 

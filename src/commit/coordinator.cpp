@@ -125,7 +125,9 @@ bool Coordinator::may_serve() const {
                     catalog::quorum))
     return false;
   const auto excused = settings.cold_start ? std::nullopt : settings.predecessor;
-  for (NodeId node = 0; node < state_.roster.size() && state_.now < timing::node_silence; ++node) {
+  for (NodeId node = 0;
+       node < state_.roster.size() && state_.now < silence_among(state_.roster.size(), timing::node_silence);
+       ++node) {
     if (state_.ledger.members()[node].retired()) continue;
     if (behind_.contains(node)) return false;
     if (!connected(node) && (node != excused || node == settings.self)) return false;

@@ -280,7 +280,7 @@ void MembershipChanges::tell_bequests() {
   }
   if (std::exchange(told_at_upheaval_, roster.upheavals()) != roster.upheavals()) told_none_.clear();
   // Early in a term, a former holder may not have reported yet.
-  const bool all_heard = state_.now > timing::node_silence;
+  const bool all_heard = state_.now > silence_among(roster.size(), timing::node_silence);
   for (const NodeId node : roster.taking_nodes()) {
     if (bequests[node] > 0) told_none_.erase(node);
     if (bequests[node] > 0 || (all_heard && told_none_.insert(node).second))

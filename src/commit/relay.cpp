@@ -241,7 +241,9 @@ bool Relay::heartbeat_due() const {
   return term_ != 0 && (mark_.number == 0 || now_ - beaten_ >= timing::node_beat_among(map_.nodes.size()));
 }
 
-bool Relay::in_touch() const { return now_ - served_ < timing::out_of_touch; }
+bool Relay::in_touch() const {
+  return now_ - served_ < silence_among(map_.nodes.size(), timing::out_of_touch);
+}
 
 Relay::Receipts Relay::receipts_of(const std::vector<PartyId>& writers,
                                    const std::set<PartyId>& revised) const {

@@ -231,7 +231,8 @@ void Home::move_to(std::uint64_t number) {
 }
 
 Millis Home::patience() const {
-  return std::max(commit::timing::home_silence, std::min(2 * slowest_answer_, lease_ / 4));
+  return std::max(silence_among(session_.links.size(), commit::timing::home_silence),
+                  std::min(2 * slowest_answer_, lease_ / 4));
 }
 
 void Home::wake_all() {

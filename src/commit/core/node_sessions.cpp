@@ -98,7 +98,8 @@ std::vector<NodeId> NodeSessions::expire(Millis now, Millis flowing) {
     Node& node = nodes_[id];
     // A node that speaks but hears nothing would take tasks and never do them.
     node.unheeded += flowing;
-    const bool lost = now - node.heard > timing::node_silence || node.unheeded > timing::out_of_touch;
+    const bool lost = now - node.heard > silence_among(nodes_.size(), timing::node_silence) ||
+                      node.unheeded > silence_among(nodes_.size(), timing::out_of_touch);
     if (lost && disconnect(id, node.mark)) silent.push_back(id);
   }
   return silent;

@@ -188,7 +188,8 @@ void Parties::set_standing(Party& party, Standing standing, Millis now) {
   if (standing == Standing::present) {
     lapses_.erase(party.report.party);
   } else {
-    lapses_[party.report.party] = now + (standing == Standing::gone ? timing::return_grace : lease_);
+    lapses_[party.report.party] =
+        now + (standing == Standing::gone ? silence_among(roster_.size(), timing::return_grace) : lease_);
   }
 }
 

@@ -3,7 +3,7 @@
 
 #include <algorithm>
 
-#include "base/clock.hpp"
+#include "base/slack.hpp"
 
 namespace cairn::commit::timing {
 

@@ -93,7 +93,7 @@ void Admission::consider(Party& party) {
   forget_deleted(ledger, party.report);
 
   if (report.gone && !report.left && party.admitted && report.job == ledger.run(report.run).record.owner)
-    returns_by_[report.run] = state_.now + timing::return_grace;
+    returns_by_[report.run] = state_.now + silence_among(state_.roster.size(), timing::return_grace);
 
   const bool halted = !ledger.cluster().halted.empty();
   if (known != TxnId::none && (ledger.find(known) == nullptr || halted)) {
@@ -242,7 +242,7 @@ bool Admission::claim(Party& party) {
 std::optional<Status> Admission::claim_for_meeting(const Report& claim, Millis since) {
   std::optional<Status> taken = take(claim, since);
   if (taken && taken->ok() && state_.parties.count(claim.run, claim.job, Standing::present) == 0)
-    returns_by_[claim.run] = state_.now + timing::return_grace;
+    returns_by_[claim.run] = state_.now + silence_among(state_.roster.size(), timing::return_grace);
   return taken;
 }
 

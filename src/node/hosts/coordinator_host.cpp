@@ -72,7 +72,8 @@ std::string CoordinatorHost::problem() const {
 void CoordinatorHost::ask(commit::Ask question, std::uint64_t peer, Callback<commit::Answer> reply) {
   if (const auto held = term()) return held->ask(std::move(question), peer, std::move(reply));
   const RelayHost::Contact contact = relay_.contact();
-  if (std::exchange(question.forwarded, true) || contact.silence > commit::timing::out_of_touch) {
+  if (std::exchange(question.forwarded, true) ||
+      contact.silence > silence_among(node_.links().size(), commit::timing::out_of_touch)) {
     return reply(failure(Errc::unavailable, "node {} says: {}", node_.self, problem()));
   }
   // A new job's ranks all lack the map, and the coordinator's one thread must not copy it for each.
@@ -143,7 +144,7 @@ void CoordinatorHost::run(const std::stop_token& stop) {
 
 // A coordinator announces itself once. This is for a node that missed that.
 void CoordinatorHost::find_coordinator() {
-  if (relay_.contact().silence < commit::timing::coordinator_silence) {
+  if (relay_.contact().silence < silence_among(node_.links().size(), commit::timing::coordinator_silence)) {
     const std::lock_guard lock(mutex_);
     return trouble_.clear();
   }

@@ -60,6 +60,22 @@ TEST_F(BusyHome, TheLastFinishGoesAtOnceWithAllThatWaits) {
   EXPECT_EQ(passed_on(), ranks + 1);
 }
 
+TEST_F(BusyHome, KeepsItsRanksThroughALongerSilenceOfTheCoordinator) {
+  Millis silence{0};
+  for (; relay.in_touch() && silence < 1min; silence += 100ms) relay.pass(100ms);
+  EXPECT_EQ(silence, 4 * timing::out_of_touch);
+}
+
+TEST(ManyNodes, MayBeSilentForLonger) {
+  for (const auto& [nodes, limit] : {std::pair{127U, 1s}, {128U, 2s}, {256U, 4s}, {320U, 4s}}) {
+    const Membership members(nodes);
+    NodeSessions roster(members, 1, 0, first_groups(members), 0);
+    roster.arrive({5, 1, {1, 1}, NodeFacts{GiB}}, 0ms);
+    EXPECT_TRUE(roster.expire(limit, 0ms).empty());
+    EXPECT_EQ(roster.expire(limit + 1ms, 0ms).size(), 1U);
+  }
+}
+
 TEST(ManyNodes, HearOfADeathAtOnceAndOfFillsWithTheirHeartbeats) {
   const Membership members(timing::many_nodes);
   NodeSessions roster(members, 1, 0, first_groups(members), 0);

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <algorithm>
+
+#include "base/clock.hpp"
+
+namespace cairn {
+
+/// How long a silence may last among so many nodes, if it may last `limit` in a small cluster. Among hundreds
+/// some host is always late, and each false alarm moves so many ranks that it causes the next.
+/// See journal/many-nodes.md.
+constexpr Millis silence_among(std::size_t nodes, Millis limit) {
+  return limit * static_cast<int>(std::clamp<std::size_t>(nodes / 64, 1, 4));
+}
+
+}  // namespace cairn
