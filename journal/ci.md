@@ -96,6 +96,8 @@ No wait can rule out a pause within the step, and allowing for one would excuse 
 | e893741 | `.ci/run`, beside other builds and tests at a load of up to 490 | 47 | | Failed | Three always: a long line, three findings of clang-tidy, and two new classes that the list of exports lacked. Three by chance, of 4,409 system tests and the unit tests. Room was kept for small runs that could not take it, so a version that fitted waited for a held drain; that is fixed in the product. A test recorded its node again after stopping it, which then counted as a death. And ASan missed a pointer of a test's network thread that ran on at the exit; that is inferred, and the thread now ends first |
 | 65a005d | `.ci/run`, beside two recorded checks and other builds at a load of up to 340 | 35 | | Failed | None by chance. Two always: a header's format, and records with an array in a field, which zarr 3 cannot hold |
 | b7564a7 | `.ci/run` | 28 | | Failed | One by chance, in the harness. `crash-all` emptied a disk and kept another node down, while rejected uploads had kept the archive from noting an earlier empty disk. The third such node [waits, as it should](blank-folders.md), and with it the catalog's majority. Which nodes are hit depends on who is the coordinator. The harness now lets the archive take note first |
+| 62a913c | `.ci/run` on an idle machine | 26 | | Passed | |
+| e7f5d30 | `.ci/run`, beside other builds and tests at a load of up to 440 | 39 | | Failed | None by chance. Three always: a link to a page that was yet to come, a finding of clang-tidy, and a step that was added in the middle of a Python test |
 
 **The race that was none.** A file and its folder are synced side by side. Both syncs failed, and one thread left a copy of its error for the other. Copies of a `std::runtime_error` share their
 message, and libstdc++ counts the owners in code that is built without TSan. So it saw one thread read the text and the other delete it, with no order between them. Ten lines repeat that every time, and

@@ -36,3 +36,8 @@ On four local nodes of a busy machine, `rm` of 5,000 versions took 11.7 s and 15
 
 `rm` returns once no recovery would bring the data back. If it is interrupted after the run has vanished, the cluster finishes, and refuses jobs until then.
 The name then makes a new run, whose IDs start again. Its log still says who deleted the old one, and fenced tokens stay fenced.
+
+## A script between two commands
+
+The store sees no process of such a job, so `rm` deleted its run. To refuse while the next save is due would also refuse the usual deletion, just after a job has ended.
+Only the scheduler knows. So `rm` asks `squeue` about the Slurm job that saved last, and is refused if the same user's job of that ID is still there. Other schedulers remain a known issue, as we have none to test with.

@@ -6,7 +6,7 @@ Scripts are in `bench/`. *Not reached* means that it was not run.
 | Goal | Measured | Verdict | Command | Commit |
 |---|---|---|---|---|
 | **Losses and CI** | | | | |
-| No known loss or wrong answer | `cairn rm` can delete a live run outside Slurm | Missed by [one](../docs/known-issues.md) | `tests/known_bugs` | ad35408 |
+| No known loss or wrong answer | `cairn rm` can delete a live run outside Slurm, and `cairn exec` misses rare MPI calls | Missed by [two](../docs/known-issues.md) | `tests/known_bugs` | ad35408 |
 | CI in 22 minutes | 28 | Missed by 6 minutes | `.ci/run` | b7564a7 |
 | Quick CI in 6 minutes; no run fails by chance | See [the count](ci.md) | Some runs failed by chance | `.ci/run quick` | |
 | **The background** | | | | |
@@ -16,14 +16,14 @@ Scripts are in `bench/`. *Not reached* means that it was not run.
 | The blocking stall is no longer than 0.4.0's | On capped links, 0.84 on the mesh and 1.00 on random bytes | Met | `job.sh` | 1878c16 |
 | A real GPU as the source | Only a stand-in | Not reached | `tests/gpu/run.sh` | |
 | **64 real nodes and 8,000 ranks** (two jobs) | | | | |
-| Stall 0.85 of the floor; a first version within 15% of that | 1.0 to 1.6; 1.6 to 1.8 | Missed by 18% or more | `site.sh`, `cairn bench` | 4dc6208 |
-| Restart 1.0 of the floor | 1.3 and 3.1 | Missed by 30% or more | The same | 4dc6208 |
-| Commit 60 ms, at worst 150 | 90 to 350 | Missed by 2 times | The same | 4dc6208 |
-| 4 KiB a rank in 0.2 s | 0.43 to 0.72 | Missed by 2 to 4 times | The same | 4dc6208 |
-| A cell's p99 50 ms | 400 to 450 | Missed by 8 times | The same | 4dc6208 |
-| A second death: 1.5 of the healthy stall | About 1.8 | Missed by 20% | The same | 4dc6208 |
-| The loop drains at 95%, with no wait for room | A third to two thirds, with waits | Missed | The same | 4dc6208 |
-| 32,000 ranks on 256 nodes: 85% of a node's rate, commit under 150 ms | | Not reached | The same | |
+| Stall 0.85 of the floor; a first version within 15% of that | 1.0 to 1.3; 1.7 | Missed by 18% or more; by 72% | `site.sh`, `cairn bench` | bd3ddec |
+| Restart 1.0 of the floor | 1.2 | Missed by 19% | The same | bd3ddec |
+| Commit 60 ms, at worst 150 | 80; 130 | Missed by 20 ms; met | The same | bd3ddec |
+| 4 KiB a rank in 0.2 s | 0.32 to 0.36 | Missed by 75% | The same | bd3ddec |
+| A cell's p99 50 ms | 280 and 480 | Missed by 6 to 10 times | The same | bd3ddec |
+| A second death: 1.5 of the healthy stall | 1.8 of the median one | Missed by 18% | The same | bd3ddec |
+| The loop drains at 95%, with no wait for room | 78%, with waits of 7 s | Missed | The same | bd3ddec |
+| 32,000 ranks on 256 nodes: 85% of a node's rate, commit under 150 ms | 28%, where the floor keeps 33%; 1,300 ms. [One job of four ended](many-ranks.md#256-nodes) | Missed by 3 and 9 times | The same | 652de1d |
 | **One machine** | | | | |
 | 0.5 ms of a rank's CPU for 4 KiB | 2.1 ms, on 256 ranks | Missed by 4 times | `commits.sh` | c9be10f |
 | A cell's p99 10 ms | 21 | Missed by 2 times | `job.sh` | 1878c16 |

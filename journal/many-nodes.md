@@ -62,6 +62,22 @@ Idle, they need 5.5 cores, and 74 threads each. A trial build whose pools start 
 - **Without TLS, and with that change,** they started in 26 s and seven terms, and committed 2 GB from 256 ranks. The commit took 125 ms.
   The drain then overloaded the cores, nodes were counted as down, and the machine ran out of process IDs. So no drain or restart has been seen at this size.
 
+## Longer silences
+
+On [256 real nodes](many-ranks.md#256-nodes), one late coordinator started a series of failovers that ended only with the job. Each successor's cores were full at once, it took in up to 200 MB/s, and one held 9,000 connections.
+We infer that ranks whose homes had been out of touch for 2 s all moved to the few nodes that were in touch, with their handshakes and keys. That was not traced.
+
+| Option | Result |
+|---|---|
+| Four cores for the catalog's seats | No failover in 37 s. It is no fix, as a site cannot know how many are enough |
+| **Silences may last once for each 64 nodes, up to four times** | No failover and no false death in five versions. Among 256 nodes, a dead one is found after 4 s in place of one |
+| Limit the ranks that a home takes in at once | Not built. It is what a real failover at this size probably needs, and none was tried |
+
+## Faults
+
+A tester (a model) forced the first six rules on for small clusters. 3,400 seeds of the simulator, one run of the fault harness and 96 system tests passed. That did not reach the kept groups.
+On 64 real nodes, a job outlived the death of a node and then of the coordinator.
+
 ## Left
 
 - Most of these rules begin at 64 nodes, which is more than the simulators and the fault tests have. Unit tests cover the gathered news, the maps, the relief and the placing.

@@ -147,3 +147,35 @@ Nine sound nodes were judged to have a slow way to the archive, and the fourth v
 2. On 256 nodes with 32,000 ranks and 512 GB: does each node take 85% of what it does among 64, and does the commit stay under 150 ms? The goal is stated for that size, and hosts keep their 64 ranks, so it needs 500 of them.
 3. Does any writer crash? Core files are kept.
 4. On 64 nodes: does the loop still wait for room, now that the drain really starts older packs first? It had ordered them by a random ID.
+
+### 64 nodes
+
+All jobs had TLS and read no wrong byte, and no process crashed. The floor stalled for 4.5, 4.1 and 5.2 s, and restarted in 3.7, 3.4 and 3.7, with 67 GB. The columns ran in this order, each on new nodes.
+
+| 8,000 ranks; seconds | bd3ddec, 64 GB | 62a913c, 64 GB | bd3ddec, 128 GB | bd3ddec, 64 GB every 8 s |
+|---|---|---|---|---|
+| Stalls | 7.6, 4.9, 4.9, 4.5, 4.5 | 7.5, 4.6, 7.3, 4.3, 5.4 | 12.8, 9.3, 9.0 | 7.5, 6.0; a node dies: 5.6; the coordinator too: 8.7; 6.9 |
+| Commits | 0.07, 0.08, 0.13, 0.06, 0.06 | 0.12, 0.07, 0.12, 0.12, 0.09 | 0.11, 0.12, 0.18 | 0.10, 0.10; 1.1; 4.7; 0.68 |
+| Restart | 4.4 | 4.9 | 9.3 | 4.7 |
+| A cell's p99 | 0.48 | 0.39 | 0.43 | 0.28 |
+| 4 KiB a rank | 1.6, then 0.32 to 0.36 | 1.6, then 0.35 to 0.46 | | |
+
+The best stalls are no shorter than before, but the long ones are gone. That is one job each, so it may be chance. A first version costs about 3 s more at both sizes.
+
+**The loop** had 20 versions of 10.8 GB, 14 s apart, and an archive of 960 MB/s, 100 ms away. One was persisted every 14.5 s, which is 78% of that rate. The longest wait for room in each had a median of 6.6 s, and reached 12.3.
+So the order of packs was not what held it back.
+
+### 256 nodes
+
+Only 500 machines could be had, so the ranks ran on 243 hosts of 4 cores. The floor's first try outlasted the time limit that we had given it. There were four jobs, each on new nodes.
+
+| Build | Machines | Result |
+|---|---|---|
+| bd3ddec | | The nodes took up to 53 GB/s. After 15 s the coordinator was replaced, and then 17 times more in 65 s. The writers gave up with "outcome unknown". The cluster then healed, and had aborted the version |
+| The same | The catalog's seats had 4 cores | No failover was logged by the first coordinator. After 37 s the version was aborted, as a rank on one overloaded host had lost contact |
+| 652de1d, with [longer silences](many-nodes.md#longer-silences) | As at first | No failover, and no node counted as down. Version 1 committed after 60 s, and that same host was last. It then lost contact in version 2 |
+| The same | Without that host and the six that were next in CPU time | Stalls of 56.4, 32.6 and 31.5 s, with commits of 1.3 to 1.4. A restart of 32.6 s, with no wrong byte. On those machines the floor took 25.8 and 23.1 s, for 505 GB |
+
+**So a node takes 28% of what it does among 64, and the goal is missed.** The floor's own share is 33%. While all nodes work, they take 50 to 57 GB/s, and most bytes are in after 10 s.
+The rest is a tail of up to twenty nodes that lose half to three quarters of their CPU time to their hosts. With so many, a stripe often has two, and only one can be left out.
+The index takes 0.7 to 0.9 s of each commit, as each of its rounds waits for the slowest node. The archive, which was in memory, filled up, so no drain was seen to end. No writer crashed.
