@@ -36,6 +36,7 @@ Sixty faults were planted in a passing record, one at a time, and each was caugh
 | 1878c16 | 2 | 12 new | 42 | 2,235 | The late prune; the ten readers |
 | 1878c16 | 3 | 6 new, with faults of the catalog, links and archive | 43 | 1,740 | None |
 | f4620df | 4 | 6 old, 6 new | 49 | 1,297 | None |
+| 652de1d, the final code | 5 | The same | 74 | 2,749 | None |
 
 No read gave a wrong byte, and the store lost no version.
 

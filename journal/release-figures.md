@@ -21,7 +21,15 @@ virtual machine with 32 AMD EPYC cores, whose host has other tenants. Commas par
 | | New | 6.06 6.39, 6.09 6.40, 6.07 6.41 | 6.16, 6.54, 6.27 | 229, 163, 166 | 7.2, 8.2, 7.7 | 4.8, 5.5, 4.8 |
 
 The disk [has no one speed](peers.md#the-disk-has-no-one-speed), and slowed under both commits, so its third stalls say little about either.
-The first working version, 23e1782, was not run again. It was last timed beside 6692568, on [one machine](figures-local.md#against-baseline) and on [capped links](figures-machines.md#16-nodes-32-ranks).
+
+**The first working version (23e1782), which has no TLS, and the final code (652de1d),** on the mesh and the disk:
+
+| | Stalls of each run, s | Restart, s | Cell p99, ms | Tiny, ms | Writers' CPU, s |
+|---|---|---|---|---|---|
+| First | 1.17 1.91 4.47, 1.35 1.86 4.81, 1.56 1.87 5.22 | 1.26, 1.86, 1.42 | 289, 375, 335 | 21.6, 21.3, 24.5 | 12.0, 11.2, 11.2 |
+| Final | 1.28 1.26 1.14, 1.39 1.26 1.31, 1.50 1.26 1.19 | 0.89, 0.89, 0.86 | 17, 22, 18 | 10.3, 12.7, 10.8 | 19.1, 20.8, 20.2 |
+
+A first stall is no shorter, and the writers use 1.8 times the CPU. The script for capped links needs a command that 23e1782 lacks; it was last timed on [such links](figures-machines.md#16-nodes-32-ranks) beside 6692568.
 
 ## The default effort leaves a gain unused
 
