@@ -98,6 +98,7 @@ No wait can rule out a pause within the step, and allowing for one would excuse 
 | b7564a7 | `.ci/run` | 28 | | Failed | One by chance, in the harness. `crash-all` emptied a disk and kept another node down, while rejected uploads had kept the archive from noting an earlier empty disk. The third such node [waits, as it should](blank-folders.md), and with it the catalog's majority. Which nodes are hit depends on who is the coordinator. The harness now lets the archive take note first |
 | 62a913c | `.ci/run` on an idle machine | 26 | | Passed | |
 | e7f5d30 | `.ci/run`, beside other builds and tests at a load of up to 440 | 39 | | Failed | None by chance. Three always: a link to a page that was yet to come, a finding of clang-tidy, and a step that was added in the middle of a Python test |
+| 652de1d | `.ci/run`, beside the recorded check and small builds | 30 | 53,100 | Failed | One by chance, **and still open.** `test_a_version_is_saved_beside_a_bad_link[pages]` saved and verified its version, but no node logged "could not store it". Perhaps the range went to another builder than the one whose links were bad. The logs were gone |
 
 **The race that was none.** A file and its folder are synced side by side. Both syncs failed, and one thread left a copy of its error for the other. Copies of a `std::runtime_error` share their
 message, and libstdc++ counts the owners in code that is built without TSan. So it saw one thread read the text and the other delete it, with no order between them. Ten lines repeat that every time, and

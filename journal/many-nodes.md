@@ -73,6 +73,9 @@ We infer that ranks whose homes had been out of touch for 2 s all moved to the f
 | **Silences may last once for each 64 nodes, up to four times** | No failover and no false death in five versions. Among 256 nodes, a dead one is found after 4 s in place of one |
 | Limit the ranks that a home takes in at once | Not built. It is what a real failover at this size probably needs, and none was tried |
 
+A tester (a model) read the change and found nothing unsafe. These keep their short limits: the doubt after a restart in `open_losses.cpp`, the first value of `Follower::granted`, `missed_nodes`, and the least timeout in `home.cpp`.
+With the factor forced to four at every size, 5 of the catalog simulator's 300 seeds failed, and 21 of the other's. All said "no progress", probably as their limits assume the short timers. That was not traced.
+
 ## Faults
 
 A tester (a model) forced the first six rules on for small clusters. 3,400 seeds of the simulator, one run of the fault harness and 96 system tests passed. That did not reach the kept groups.

@@ -22,6 +22,17 @@ virtual machine with 32 AMD EPYC cores, whose host has other tenants. Commas par
 
 The disk [has no one speed](peers.md#the-disk-has-no-one-speed), and slowed under both commits, so its third stalls say little about either.
 
+The mesh ran again with the final code (652de1d), in turn with 0.4.0:
+
+| | | Stalls of each run, s | Restart, s |
+|---|---|---|---|
+| Disk | 0.4.0 | 1.22 1.40 1.31, 1.41 1.58 1.42, 1.63 1.78 1.81 | 0.95, 1.11, 1.11 |
+| | Final | 1.24 1.21 1.21, 1.52 1.43 1.29, 1.62 1.39 1.32 | 0.93, 1.09, 0.99 |
+| Capped | 0.4.0 | 4.14 4.05, 4.08 4.05, 4.06 4.05 | 4.41, 4.09, 4.22 |
+| | Final | 3.86 3.29, 3.98 3.35, 3.95 3.37 | 3.62, 3.53, 3.61 |
+
+On the disk, a cell's median got slower: 4.6 ms against 3.6.
+
 **The first working version (23e1782), which has no TLS, and the final code (652de1d),** on the mesh and the disk:
 
 | | Stalls of each run, s | Restart, s | Cell p99, ms | Tiny, ms | Writers' CPU, s |
