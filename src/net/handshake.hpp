@@ -10,7 +10,7 @@
 
 namespace cairn::net {
 
-constexpr std::uint32_t protocol_version = 5;
+constexpr std::uint32_t protocol_version = 6;
 
 enum class Role : std::uint8_t { client, server };
 
