@@ -365,6 +365,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Credentials and secrets
 
+- [A file's access list was read as a plain mode](access-list-is-read-as-a-mode.md)
 - [An abort named another user's run](abort-names-anothers-run.md)
 - [A node that was cut off served a revoked credential](cut-off-node-serves-the-revoked.md)
 - [A secret key in the archive's url was printed](key-in-archive-url-is-printed.md)

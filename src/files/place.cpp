@@ -144,9 +144,7 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
     } else if (folder_there) {
       moves.push_back({&entry, AT_REMOVEDIR});
     } else {
-      if (entry.was_put() && there && S_ISREG(there->st_mode))
-        set_mode(tree, entry.path, tree.open(entry.path, O_RDONLY), there->st_mode & ACCESSPERMS,
-                 there->st_gid);
+      if (entry.was_put() && there && S_ISREG(there->st_mode)) take_rights(tree, target, entry.path);
       moves.push_back({&entry, there && entry.kind == Kind::folder ? std::optional(0) : std::nullopt});
     }
   }

@@ -2,14 +2,11 @@
 
 #include <fcntl.h>
 #include <fmt/core.h>
-#include <linux/limits.h>
-#include <linux/posix_acl.h>
-#include <linux/posix_acl_xattr.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <array>
-#include <cstring>
+
+#include "base/file_rights.hpp"
 
 namespace cairn::files {
 namespace {
@@ -19,12 +16,10 @@ std::array<timespec, 2> times_of(const Properties& saved) {
   return {timespec{0, UTIME_NOW}, timespec{saved.modified.seconds, saved.modified.nanoseconds}};
 }
 
-constexpr const char* access_list = "system.posix_acl_access";
-
-/// Whether the group may do something that everyone may not.
-bool favours_group(unsigned mode) { return ((mode >> 3) & ~mode & S_IRWXO) != 0; }
-
-bool singles_out_group(unsigned mode) { return (((mode >> 3) ^ mode) & S_IRWXO) != 0; }
+std::string name_through_proc(Folder& folder, std::string_view path) {
+  const Place place = folder.locate(path);
+  return fmt::format("/proc/self/fd/{}/{}", place.folder, place.name);
+}
 
 }  // namespace
 
@@ -34,19 +29,14 @@ unsigned first_mode(const Entry& entry) {
 }
 
 unsigned mode_to_save(Folder& folder, const std::string& path, unsigned mode) {
-  if (!favours_group(mode)) return mode & ALLPERMS;
-  const Place place = folder.locate(path);
-  const std::string name = fmt::format("/proc/self/fd/{}/{}", place.folder, place.name);
-  if (lgetxattr(name.c_str(), access_list, nullptr, 0) <= 0) return mode & ALLPERMS;
-  std::vector<char> list(XATTR_SIZE_MAX);
-  const ssize_t size = lgetxattr(name.c_str(), access_list, list.data(), list.size());
-  folder.check(size, "read the access list of", path);
-  posix_acl_xattr_entry entry{};
-  for (std::size_t at = sizeof(posix_acl_xattr_header); std::cmp_less(at, size); at += sizeof entry) {
-    std::memcpy(&entry, &list[at], sizeof entry);
-    if (entry.e_tag == ACL_GROUP_OBJ) mode &= ~S_IRWXG | (entry.e_perm << 3);
-  }
-  return mode & ALLPERMS;
+  const auto plain = plain_mode(name_through_proc(folder, path), mode);
+  folder.check(plain ? 0 : -1, "read the access list of", path);
+  return *plain;
+}
+
+void take_rights(Folder& folder, Folder& replaced, std::string_view path) {
+  const bool copied = copy_rights(name_through_proc(replaced, path), folder.open(path, O_RDONLY));
+  replaced.check(copied ? 0 : -1, "keep the rights of", path);
 }
 
 bool try_set_mode(Folder& folder, std::string_view path, unsigned mode) {
@@ -69,28 +59,22 @@ unsigned narrowed_mode(const struct stat& there, const Entry& entry) {
   return there.st_mode & ~closed;
 }
 
-void set_mode(const Folder& folder, std::string_view path, const Descriptor& file, unsigned mode,
-              unsigned group) {
-  if (singles_out_group(mode) && fchown(file.get(), -1, group) != 0) {
-    const unsigned both = mode & (mode >> 3) & S_IRWXO;
-    mode = (mode & ~(S_IRWXG | S_IRWXO)) | (both << 3) | both;
-  }
-  folder.check(fchmod(file.get(), mode), "set the mode of", path);
-}
-
 void set_properties(const Folder& folder, const Entry& entry, const Descriptor& file) {
   if (!entry.properties) return;
   const Properties& saved = *entry.properties;
-  mode_t mode = saved.mode & ALLPERMS;
-  if (entry.kind == Kind::file && (mode & (S_ISUID | S_ISGID)) != 0) {
+  const auto set = [&](unsigned mode) {
+    folder.check(set_rights(file, mode, saved.group) ? 0 : -1, "set the mode of", entry.path);
+  };
+  const unsigned runs_as = entry.kind == Kind::file ? saved.mode & (S_ISUID | S_ISGID) : 0;
+  set(saved.mode & ALLPERMS & ~runs_as);
+  if (runs_as != 0) {
     // A program must not come to run as whoever restored it.
     struct stat about{};
     folder.check(fstat(file.get(), &about), "examine", entry.path);
-    if (about.st_uid != saved.owner) mode &= ~S_ISUID;
-    if (about.st_gid != saved.group && (!singles_out_group(mode) || fchown(file.get(), -1, saved.group) != 0))
-      mode &= ~S_ISGID;
+    const unsigned lost =
+        (about.st_uid != saved.owner ? S_ISUID : 0) | (about.st_gid != saved.group ? S_ISGID : 0);
+    set(saved.mode & ALLPERMS & ~lost);
   }
-  set_mode(folder, entry.path, file, mode, saved.group);
   folder.check(futimens(file.get(), times_of(saved).data()), "set the times of", entry.path);
 }
 

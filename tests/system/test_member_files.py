@@ -1,6 +1,7 @@
 """Changes of the nodes may be interrupted, repeated and made at once. cluster.toml still says what is so."""
 
 import fcntl
+import os
 import tomllib
 from pathlib import Path
 from typing import Any
@@ -9,6 +10,7 @@ import pytest
 from faults.cluster import Cluster, wait_for
 from support import REFUSED, Start
 from test_members import admin, numbers, other_address
+from trees import ACCESS_LIST, access_list
 
 
 @pytest.fixture
@@ -23,6 +25,14 @@ def entries(cluster: Cluster) -> list[dict[str, Any]]:
 def test_a_new_node_has_the_http_port_that_goes_with_its_port(cluster: Cluster) -> None:
     admin(cluster, "add", other_address(cluster, 2))
     assert entries(cluster)[4].get("http_port") == entries(cluster)[2]["http_port"]
+
+
+def test_an_edit_keeps_who_may_read_the_files(cluster: Cluster) -> None:
+    files, readers = [cluster.dir / "cluster.toml", cluster.dir / "client.toml"], access_list(4, group=0)
+    for file in files:
+        os.setxattr(file, ACCESS_LIST, readers)
+    admin(cluster, "add", address := other_address(cluster, 2))
+    assert all(address in file.read_text() and os.getxattr(file, ACCESS_LIST) == readers for file in files)
 
 
 def test_two_adds_at_once_take_turns(cluster: Cluster) -> None:

@@ -4,14 +4,13 @@ import json
 import os
 import resource
 import signal
-import struct
 import subprocess
 from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster
 from support import ABORTED, INVALID, NOT_FOUND, REFUSED, MiB, Start, block, start_rank, wait_state
-from trees import cairn, describe, markers, on_hosts, spawn, together, write
+from trees import ACCESS_LIST, access_list, cairn, describe, markers, on_hosts, spawn, together, write
 
 
 def test_a_version_that_was_put(shared: Cluster, run: str, tmp_path: Path) -> None:
@@ -234,9 +233,7 @@ def test_no_group_gains_access(shared: Cluster, run: str, tmp_path: Path) -> Non
     tree = write(tmp_path / "tree", {"of a group": 1, "with a list": 1})
     os.chown(tree / "of a group", -1, 1234)
     (tree / "of a group").chmod(0o640)
-    owner, user, group, mask, others = (1, 6, -1), (2, 6, 1234), (4, 0, -1), (16, 6, -1), (32, 0, -1)
-    os.setxattr(tree / "with a list", "system.posix_acl_access", struct.pack("<I", 2) + b"".join(
-        struct.pack("<HHi", *entry) for entry in (owner, user, group, mask, others)))
+    os.setxattr(tree / "with a list", ACCESS_LIST, access_list(named=6, group=0))
     cairn(shared, "save", run, 1, tree)
     cairn(shared, "restore", run, 1, tmp_path / "member")
     subprocess.run(["setpriv", "--bounding-set", "-chown", BIN / "cairn", "restore", run, "1",

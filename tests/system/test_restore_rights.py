@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import BIN, Cluster
 from support import REFUSED, block
-from trees import cairn, markers, on_hosts, write
+from trees import ACCESS_LIST, access_list, cairn, markers, on_hosts, write
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
 
@@ -78,3 +78,26 @@ def test_what_each_rank_excluded_stays(shared: Cluster, run: str, tmp_path: Path
     on_hosts(shared, [0, 0], lambda rank: [
         "restore", run, 1, folders[rank], "--per", "rank", "--extra", "move"])
     assert sorted(os.listdir(folders[1])) == ["results.1", "state"]
+
+
+def test_a_block_has_the_access_list_of_the_file_it_replaces(shared: Cluster, run: str,
+                                                             tmp_path: Path) -> None:
+    target = write(tmp_path / "target", {"listed": 1, "plain": 1})
+    os.setxattr(target / "listed", ACCESS_LIST, access_list(named=6, group=0))
+    (target / "plain").chmod(0o640)
+    os.setxattr(target, "system.posix_acl_default", access_list(named=4, group=4, owner=7))
+    shared.run("put", run, 1, block(shared, "listed", b"new"), block(shared, "plain", b"new"))
+    shared.run("restore", run, 1, target)
+    assert (target / "listed").read_bytes() == (target / "plain").read_bytes() == b"new"
+    assert os.getxattr(target / "listed", ACCESS_LIST) == access_list(named=6, group=0)
+    assert ACCESS_LIST not in os.listxattr(target / "plain") and rights(target / "plain")[1] == 0o640
+
+
+def test_one_whom_a_saved_list_shut_out_stays_out(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"user": 1, "group": 1, "nobody": 1})
+    os.setxattr(tree / "user", ACCESS_LIST, access_list(named=0, group=4, others=4))
+    os.setxattr(tree / "group", ACCESS_LIST, access_list(named=0, group=4, others=4, names_group=True))
+    os.setxattr(tree / "nobody", ACCESS_LIST, access_list(named=6, group=4, others=4))
+    cairn(shared, "save", run, 1, tree)
+    cairn(shared, "restore", run, 1, tree)
+    assert [rights(tree / name)[1] for name in ("user", "group", "nobody")] == [0o600, 0o640, 0o644]

@@ -4,6 +4,7 @@ import hashlib
 import os
 import random
 import stat
+import struct
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -13,6 +14,7 @@ from support import KiB, MiB
 
 # Root may read and write anything, which would hide mistakes with modes.
 AS_A_USER = ["setpriv", "--bounding-set", "-dac_override,-dac_read_search"] if os.geteuid() == 0 else []
+ACCESS_LIST = "system.posix_acl_access"
 DEEP = 45  # Folders with names of 200 bytes: longer than any key, and twice the system's limit on a path.
 
 
@@ -23,6 +25,13 @@ def write(root: Path, files: dict[str, bytes | int]) -> Path:
         (root / name).parent.mkdir(parents=True, exist_ok=True)
         (root / name).write_bytes(data if isinstance(data, bytes) else random.randbytes(data))
     return root
+
+
+def access_list(named: int, group: int, others: int = 0, owner: int = 6, names_group: bool = False) -> bytes:
+    """As `setfacl` stores it, with one named user or group. The rights are digits of a mode."""
+    entries = (1, owner, -1), (8 if names_group else 2, named, 1234), (4, group, -1), (16, named | group, -1)
+    return struct.pack("<I", 2) + b"".join(
+        struct.pack("<HHi", *entry) for entry in (*sorted(entries), (32, others, -1)))
 
 
 def awkward(root: Path) -> Path:

@@ -8,7 +8,7 @@
 #include <regex>
 
 #include "base/config_table.hpp"
-#include "base/file.hpp"
+#include "base/file_rights.hpp"
 #include "base/result.hpp"
 
 namespace cairn::cli {
@@ -38,8 +38,8 @@ void rewrite(const fs::path& name, const std::string& text,
   try {
     struct stat old{};
     if (stat(file.c_str(), &old) != 0 || chown(draft.c_str(), old.st_uid, old.st_gid) != 0 ||
-        chmod(draft.c_str(), old.st_mode & ALLPERMS) != 0) {
-      fail_errno("cannot keep the owner and mode of " + file.string());
+        !copy_rights(file, open_file(draft, O_RDONLY))) {
+      fail_errno("cannot keep the owner and rights of " + file.string());
     }
     check(draft);
     fs::rename(draft, file);
