@@ -51,6 +51,16 @@ TEST_F(Overtaking, APlaceOutlivesTheEntryThatFirstKeptIt) {
   EXPECT_THROW(ArchivedCatalog(remains).answer(query::Open{"r", 1}), Unavailable);
 }
 
+TEST_F(Overtaking, APlaceOutlivesEveryOtherRecordOfItsRun) {
+  persist({3});
+  remains.skip(2);
+  remains.take(1, persist({}));
+  Ledger recovered({});
+  found(recovered, remains, Membership(Rig::nodes));
+  EXPECT_EQ(recovered.at(txn_of(1)).state, State::committed);
+  EXPECT_THROW(ArchivedCatalog(remains).answer(query::Open{"r", 1}), Unavailable);
+}
+
 TEST_F(Overtaking, ALateVersionDoesNotVouchForAGap) {
   persist({3, 4});
   remains.skip(2);
