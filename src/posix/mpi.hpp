@@ -1,14 +1,12 @@
 // The library's own use of the program's MPI, on a communicator of its own.
 #pragma once
 
-#include <span>
-
-#include "base/serial.hpp"
 #include "posix/abi.hpp"
+#include "posix/collective.hpp"
 
 namespace cairn::posix {
 
-class Mpi {
+class Mpi final : public Collective {
  public:
   /// All ranks call it, after MPI_Init. Throws Refused if that library is of no known family.
   Mpi();
@@ -31,46 +29,13 @@ class Mpi {
   void free_communicator(Word communicator) const;
   void barrier(Word communicator) const;
 
-  // All ranks make the calls below together.
-
-  void barrier() const;
-  void keep_largest(std::span<std::int64_t> values) const;
-
-  /// Rank 0's.
-  template <class T>
-  T broadcast(const T& value) const {
-    return serial::decode<T>(broadcast_bytes(serial::encode(value)));
-  }
-  /// Each rank's, in rank 0. Empty elsewhere.
-  template <class T>
-  std::vector<T> gather(const T& own) const {
-    return decoded<T>(gather_bytes(serial::encode(own), false));
-  }
-  template <class T>
-  std::vector<T> gather_everywhere(const T& own) const {
-    return decoded<T>(gather_bytes(serial::encode(own), true));
-  }
-  /// Takes one value for each rank, and returns one from each.
-  template <class T>
-  std::vector<T> exchange(const std::vector<T>& values) const {
-    std::vector<std::string> parts;
-    parts.reserve(values.size());
-    for (const T& value : values) parts.push_back(serial::encode(value));
-    return decoded<T>(exchange_bytes(parts));
-  }
+  void barrier() const override { barrier(communicator_); }
+  void keep_largest(std::span<std::int64_t> values) const override;
 
  private:
-  template <class T>
-  static std::vector<T> decoded(const std::vector<std::string>& parts) {
-    std::vector<T> values;
-    values.reserve(parts.size());
-    for (const std::string& part : parts) values.push_back(serial::decode<T>(part));
-    return values;
-  }
-
-  std::string broadcast_bytes(std::string bytes) const;
-  std::vector<std::string> gather_bytes(const std::string& own, bool everywhere) const;
-  std::vector<std::string> exchange_bytes(const std::vector<std::string>& parts) const;
+  std::string broadcast_bytes(std::string bytes) const override;
+  Parts gather_bytes(const std::string& own, bool everywhere) const override;
+  Parts exchange_bytes(const Mail& mail) const override;
 
   Abi abi_;
   Word communicator_ = 0;
