@@ -108,4 +108,7 @@ constexpr Millis shortest_silence = 100ms;
 /// A client's heartbeats are too far apart to keep a shorter one.
 constexpr Millis shortest_lease = 1s;
 
+/// Throws Invalid if a path for a configuration starts with ~ or has a variable, which nothing would expand.
+void check_expanded(std::string_view path);
+
 }  // namespace cairn

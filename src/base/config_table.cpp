@@ -55,7 +55,8 @@ struct ConfigTable::Place {
   std::filesystem::path path(const toml::node& node, std::string_view key) const {
     const std::string& value = text(node, key);
     if (value.empty()) reject(node, key, "must not be empty");
-    if (value.starts_with('~')) reject(node, key, "~ is not expanded; write the whole path");
+    if (const auto checked = attempt([&] { check_expanded(value); }); !checked.ok())
+      reject(node, key, checked.failure().message);
     return std::filesystem::absolute(file).parent_path() / value;
   }
 

@@ -109,11 +109,23 @@ Millis parse_duration(std::string_view text) {
     const auto quantity = take_quantity(rest);
     std::optional<Millis> unit;
     if (quantity) unit = first && rest.empty() && quantity->unit.empty() ? 1s : millis_in(quantity->unit);
-    if (!unit) fail(Errc::invalid, "'{}' is not a duration, such as 250ms, 90s or 15m", text);
+    if (!unit) fail(Errc::invalid, "'{}' is not a duration, such as 250ms, 90s, 15min or 30d", text);
     total += (quantity->digits * unit->count() + quantity->scale - 1) / quantity->scale;
     if (total > static_cast<Wide>(longest.count())) fail(Errc::invalid, "'{}' is over 50 years", text);
   } while (!rest.empty());
   return Millis(static_cast<Millis::rep>(total));
+}
+
+Millis parse_age(std::string_view text) {
+  const Millis age = parse_duration(text);
+  std::string_view rest = text;
+  for (Millis before = 0ms; const auto quantity = take_quantity(rest);) {
+    if (quantity->unit.empty() || (quantity->unit == "m" && before != 1h))
+      fail(Errc::invalid, "the unit of '{}' is not clear; write s, min, h or d, such as 30d for a month",
+           text);
+    before = millis_in(quantity->unit).value();
+  }
+  return age;
 }
 
 std::uint64_t parse_unsigned(std::string_view text, std::string_view what) {
@@ -145,6 +157,11 @@ std::string format_duration(Millis duration) {
   std::string number = fmt::format("{}.{:03}", duration / 1s, (duration % 1s).count());
   number.erase(number.find_last_not_of('0') + 1);
   return number + "s";
+}
+
+std::string format_age(Millis age) {
+  const std::string text = format_duration(age);
+  return text.ends_with('m') ? text + "in" : text;
 }
 
 std::string format_roughly(Millis duration) {

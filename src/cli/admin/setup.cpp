@@ -43,6 +43,7 @@ ClusterConfig new_cluster(const Arguments& arguments) {
     }
     archive.url = std::filesystem::absolute(archive.url);
   }
+  check_expanded(archive.url);
   if (!is_url(archive.url) && !(archive.endpoint.empty() && archive.region.empty())) {
     fail(Errc::invalid, "--archive-endpoint and --archive-region need --archive s3://BUCKET/PREFIX");
   }
@@ -62,6 +63,7 @@ std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes) {
 
 void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node) {
   const auto own = [number](std::string_view flag, const std::filesystem::path& path) {
+    check_expanded(path.string());
     if (!path.is_absolute())
       fail(Errc::invalid, "{} is a path on a node's host, so it must start with /", flag);
     return path / fmt::format("node-{}", number);

@@ -4,6 +4,7 @@
 #include "cli/common/target.hpp"
 #include "cli/common/waiting.hpp"
 #include "client/api/run_handle.hpp"
+#include "commit/prune/retention.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -11,7 +12,8 @@ namespace {
 const Parameter keep_last{"--keep-last N", "Keep the newest N fit versions that are not abandoned"};
 const Parameter keep_every{"--keep-every K",
                            "Keep the versions whose step, or ID if they have none, is a multiple of K"};
-const Parameter keep_within{"--keep-within TIME", "Keep the versions that committed less than this long ago"};
+const Parameter keep_within{"--keep-within TIME",
+                            "Keep the versions younger than this, such as 90min or 30d"};
 
 std::optional<Retention> rule_of(const Arguments& arguments) {
   for (const std::string flag : {"--keep-last", "--keep-every"}) {
@@ -19,7 +21,7 @@ std::optional<Retention> rule_of(const Arguments& arguments) {
   }
   const Retention rule{arguments.number("--keep-last").value_or(0),
                        arguments.number("--keep-every").value_or(0),
-                       arguments.duration("--keep-within", 1ms).value_or(0ms)};
+                       arguments.duration("--keep-within", 1ms, parse_age).value_or(0ms)};
   return rule == Retention{} ? std::nullopt : std::optional(rule);
 }
 
@@ -29,6 +31,7 @@ void prune(const Arguments& arguments) {
     fail(Errc::invalid, "say what to keep, with any of --keep-last N, --keep-every K and --keep-within TIME");
   const bool dry_run = arguments.has("--dry-run");
   const Run run = connect(arguments).run(*arguments.text("RUN"));
+  if (rule->keep_within > 0ms) tell("the rule is to " + commit::describe(rule));
   const PruneReport report = with_progress("pruning", [&] { return run.prune(*rule, dry_run); });
 
   if (arguments.has("--json")) {
@@ -89,8 +92,7 @@ void retain(const Arguments& arguments) {
   if (arguments.has("--json")) return print_json(rule ? json_of_rule(*rule) : Json());
   if (!rule) return print_line("keeps every version");
   if (rule->keep_last > 0) print_line("keeps the last {} fit versions", rule->keep_last);
-  if (rule->keep_within > 0ms)
-    print_line("keeps the versions of the last {}", format_duration(rule->keep_within));
+  if (rule->keep_within > 0ms) print_line("keeps the versions of the last {}", format_age(rule->keep_within));
   if (rule->keep_every == 0) return;
   const commit::Rule stored = stored_rule(run);
   if (stored.counts_steps) {

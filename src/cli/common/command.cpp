@@ -51,8 +51,9 @@ std::optional<std::uint64_t> Arguments::rate(const std::string& name) const {
   return parsed(*this, name, parse_rate);
 }
 
-std::optional<Millis> Arguments::duration(const std::string& name, Millis least) const {
-  const auto value = parsed(*this, name, parse_duration);
+std::optional<Millis> Arguments::duration(const std::string& name, Millis least,
+                                          Millis (*parse)(std::string_view)) const {
+  const auto value = parsed(*this, name, parse);
   if (value && *value < least) fail(Errc::invalid, "{} must be at least {}", name, format_duration(least));
   return value;
 }

@@ -6,8 +6,8 @@
 #include <string>
 #include <vector>
 
-#include "base/clock.hpp"
 #include "base/result.hpp"
+#include "base/units.hpp"
 
 namespace cairn::cli {
 
@@ -25,7 +25,8 @@ class Arguments {
   std::optional<std::uint32_t> small_number(const std::string& name) const;
   std::optional<std::uint64_t> size(const std::string& name) const;
   std::optional<std::uint64_t> rate(const std::string& name) const;
-  std::optional<Millis> duration(const std::string& name, Millis least = 0ms) const;
+  std::optional<Millis> duration(const std::string& name, Millis least = 0ms,
+                                 Millis (*parse)(std::string_view) = parse_duration) const;
 
   /// Every command takes --timeout and --config.
   std::optional<Millis> timeout() const { return duration("--timeout"); }

@@ -82,5 +82,14 @@ TEST(Units, DurationsSurviveFormatting) {
   }
 }
 
+TEST(Units, AnAgeNeedsAUnitThatIsBeyondDoubt) {
+  for (const char* text : {"1M", "1m", "6 m", "30", "1m7d", "7d1m", "1mo", ""})
+    EXPECT_THROW(parse_age(text), Invalid) << text;
+  EXPECT_EQ(parse_age("30d"), 720h);
+  EXPECT_EQ(parse_age("1h30m"), 90min);
+  for (const Millis age : std::initializer_list<Millis>{250ms, 90s, 15min, 48h})
+    EXPECT_EQ(parse_age(format_age(age)), age);
+}
+
 }  // namespace
 }  // namespace cairn
