@@ -87,7 +87,17 @@ void Coordinator::lose_touch(NodeId node) {
   }
 }
 
+void Coordinator::set_wall_clock(Millis wall) {
+  const std::optional<Millis> usual = state_.roster.usual_clock();
+  state_.wall = usual && (wall < *usual || wall > *usual + 1min) ? *usual : wall;
+  const Millis start = state_.wall - state_.lived;
+  if (!state_.took_office || (usual && !state_.earliest_start)) state_.took_office = start;
+  if (usual) state_.earliest_start = std::min(start, state_.earliest_start.value_or(start));
+}
+
 void Coordinator::pass(Millis elapsed) {
+  state_.lived += elapsed;
+  if (elapsed > timing::longest_tick) state_.roster.advance_clocks(elapsed - timing::longest_tick);
   elapsed = std::min(elapsed, timing::longest_tick);
   state_.now += elapsed;
   drain_.pass(elapsed);

@@ -24,12 +24,7 @@ class Coordinator {
   /// Call it every few tens of milliseconds.
   void pass(Millis elapsed);
   /// The time since 1970, for the records.
-  void set_wall_clock(Millis wall) {
-    const std::optional<Millis> usual = state_.roster.usual_clock();
-    state_.wall = usual && abs(*usual - wall) > 1min ? *usual : wall;
-    if (usual && !std::exchange(state_.clock_is_checked, true)) state_.took_office.reset();
-    if (!state_.took_office) state_.took_office = state_.wall - state_.now;
-  }
+  void set_wall_clock(Millis wall);
 
   /// Makes the decisions that the events since the last call allow. Their effects go to the outbox.
   void step();

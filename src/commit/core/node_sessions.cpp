@@ -82,6 +82,13 @@ void NodeSessions::compare_clocks() {
   if (clocks.size() >= 3) usual_clock_ = clocks[(clocks.size() - 1) / 2];
 }
 
+void NodeSessions::advance_clocks(Millis pause) {
+  for (Node& node : nodes_) {
+    if (node.facts.wall > 0ms) node.facts.wall += pause;
+  }
+  compare_clocks();
+}
+
 bool NodeSessions::disconnect(NodeId id, const SessionMark& mark) {
   if (id >= nodes_.size()) return false;
   Node& node = nodes_[id];

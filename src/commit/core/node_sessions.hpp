@@ -32,6 +32,8 @@ class NodeSessions {
   const NodeFacts& facts(NodeId node) const { return nodes_[node].facts; }
   /// The median of the nodes' clocks, a beat or two ago. Empty until three have told theirs.
   std::optional<Millis> usual_clock() const { return usual_clock_; }
+  /// The coordinator has been paused for that long since the nodes told theirs.
+  void advance_clocks(Millis pause);
   std::vector<NodeId> up_nodes() const;
   /// Those that are up and not leaving.
   std::vector<NodeId> taking_nodes() const;
