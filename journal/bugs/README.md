@@ -172,6 +172,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [An heir was given up though all that it borrowed had survived](heir-of-a-partly-lost-base.md)
 - [A backup that was cut short stayed so](interrupted-copy-stays-cut.md)
 - [`--keep-every` deleted the steps that it named](keep-every-counts-ids.md)
+- [`--keep-within 1M` kept one minute](keep-within-reads-months-as-minutes.md)
 - [The buffer dropped the last copy of a version that the archive had lost](last-copy-is-dropped.md)
 - [A prune, rule or sweep took a run's last readable version](last-readable-version-is-pruned.md)
 - [The late copy of an old record could undo a prune](late-copy-undoes-a-prune.md)
@@ -205,6 +206,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A version that had a loss was evicted with no look for more](second-purge-is-evicted-unseen.md)
 - [A request that had waited for its turn was refused for its date](signed-before-waiting.md)
 - [A slow archive stalled the drain for ever](slow-archive-stalls-the-drain.md)
+- [A slow clock had young versions pruned, and a pause had old ones kept](slow-clock-prunes-young-versions.md)
 - [An archive that took over 20 s to answer could not be read through the nodes](slow-first-byte.md)
 - [`stage` failed in an empty buffer with several small nodes](stage-beside-small-nodes.md)
 - [`stage` said that a version did not fit in a nearly free buffer](stage-fails-beside-a-writer.md)
@@ -337,6 +339,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [With no thread to spare, no node could coordinate](no-spare-thread-stops-failover.md)
 - [No stand-in after an earlier outage](no-stand-in-after-an-outage.md)
 - [A node aborted if the host's threads ran out while it opened its disk](node-aborts-when-threads-run-out-at-its-start.md)
+- [`folder = "$SCRATCH/node-0"` made a folder of that name](node-folder-with-variable.md)
 - [Nodes took other numbers when cluster.toml was edited](nodes-renumbered.md)
 - [Old contents below the mount points served an older state](old-folders-below-the-mounts.md)
 - [A version was called lost after one set of shards](one-set-of-shards-was-tried.md)
@@ -348,6 +351,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [`retired = false` broke `retire` and `add`](retired-false-blocks-changes.md)
 - [A second cluster took the first one's disks](shared-disks.md)
 - [A pause of one node aborted a version that had asked to wait](short-pause-costs-a-version.md)
+- [Slots forgot the nodes that had their shards](slots-forget-where-shards-are.md)
 - [Slow name servers cut clients off](slow-name-servers.md)
 - [Readers of an evicted version made a node hold any amount of memory](slow-readers-swell-the-nodes.md)
 - [A node that stopped reported its writers as dead](stopping-home.md)

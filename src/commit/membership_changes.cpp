@@ -113,6 +113,20 @@ void dismiss(CoordinatorState& state, OpenVersions& versions, const std::vector<
   save(state, members);
 }
 
+void relist(CoordinatorState& state, const query::Relist& found) {
+  std::vector<Group> groups = state.ledger.groups();
+  for (const auto& [place, node] : found.holders) {
+    if (found.group >= groups.size() || place >= groups[found.group].size())
+      fail(Errc::invalid, "group {} has no slot {}", found.group, place);
+    Slot& slot = groups[found.group][place];
+    if (!known_node(state.ledger.members(), node).retired() && std::ranges::count(slot, node) == 0)
+      slot.push_back(node);
+  }
+  if (groups == state.ledger.groups()) return;
+  state.ledger.save(groups);
+  state.roster.set_groups(groups);
+}
+
 void MembershipChanges::advance() {
   note_older_archive(state_.ledger, drain_);
   if (state_.now < next_round_) return;
@@ -246,7 +260,7 @@ Spaces MembershipChanges::survey_spaces() const {
 void MembershipChanges::regroup_nodes() {
   const NodeSessions& roster = state_.roster;
   const auto long_dead = std::bind_front(&MembershipChanges::long_dead, this);
-  const bool moved = awaited_.empty() && repair_.idle();
+  const bool moved = awaited_.empty() && repair_.idle() && !state_.uncompared;
   const Spaces spaces = survey_spaces();
   const std::set<NodeId> missed = missed_nodes();
   const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved,

@@ -13,6 +13,7 @@ namespace cairn::commit {
 /// or BufferFull if the other nodes lack room and the drain has not been seen to make any.
 void enlist(CoordinatorState& state, const query::Enlist& order);
 void dismiss(CoordinatorState& state, OpenVersions& versions, const std::vector<NodeId>& nodes);
+void relist(CoordinatorState& state, const query::Relist& found);
 
 class MembershipChanges {
  public:

@@ -9,6 +9,7 @@
 namespace cairn::commit {
 namespace {
 
+// Of a slot whose unpersisted shards have all moved. Until then, none is forgotten.
 constexpr std::size_t remembered_holders = 4;
 
 bool lists(const Slot& slot, NodeId node) { return std::ranges::count(slot, node) > 0; }
@@ -40,6 +41,7 @@ class Regrouping {
           const auto has_other = [&](const Slot& other) { return &other != &slot && holds(node, other); };
           return map.members[node].retired() || (vacant && std::ranges::any_of(group, has_other));
         });
+        if (moved && slot.size() > remembered_holders) slot.resize(remembered_holders);
         if (!slot.empty()) ++load_[slot.front()];
       }
     }
@@ -139,9 +141,14 @@ class Regrouping {
   // No unpersisted segment uses a slot that is empty or new, so any domain may have it.
   void widen(std::size_t number) {
     Group& group = groups_[number];
+    // A node that has only just lost its slot still has the shards.
+    const auto has_shards = [&](NodeId node) {
+      return !moved_ || slots_of(group, node) > 0 ||
+             (number < map_.groups.size() && slots_of(map_.groups[number], node) > 0);
+    };
     const auto fit = [&](NodeId node) {
-      return std::ranges::none_of(
-          group, [&](const Slot& slot) { return lists(slot, node) && (slot.front() == node || !moved_); });
+      return std::ranges::none_of(group,
+                                  [&](const Slot& slot) { return lists(slot, node) && has_shards(node); });
     };
     const auto rank = [&](NodeId node) {
       const auto fellows = std::ranges::count_if(
@@ -264,7 +271,6 @@ class Regrouping {
     ++load_[node];
     std::erase(slot, node);
     slot.insert(slot.begin(), node);
-    if (slot.size() > remembered_holders) slot.pop_back();
   }
 
   const ClusterMap& map_;

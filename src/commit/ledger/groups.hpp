@@ -21,7 +21,8 @@ struct Spaces {
 
 /// One step towards groups in which only live, active nodes hold slots, and all about equally many. A node
 /// holds one slot of a group at most, and two slots that are in different failure domains stay so.
-/// `moved` says that every unpersisted shard is with the first holder of its slot.
+/// `moved` says that every unpersisted shard is with the first holder of its slot. Only then is a former
+/// holder forgotten, unless it has retired.
 ///
 /// `missed` are dead nodes that an open version has used. Where it could not commit without them, they lose
 /// their slots at once: to spares, or else as second slots to nodes of the group, until a spare comes.

@@ -53,10 +53,11 @@ std::vector<commit::Record> list_unpersisted(Resources& node, const client::Pati
 
 }  // namespace
 
-ReadabilityCheck::ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience,
-                                   std::set<NodeId> stopped, bool disks_gone)
+ReadabilityCheck::ReadabilityCheck(client::Links& links, InArchive in_archive, Relist relist,
+                                   client::Patience patience, std::set<NodeId> stopped, bool disks_gone)
     : links_(links),
       in_archive_(std::move(in_archive)),
+      relist_(std::move(relist)),
       patience_(std::move(patience)),
       stopped_(std::move(stopped)),
       disks_gone_(disks_gone),
@@ -91,6 +92,7 @@ void ReadabilityCheck::judge(Findings findings) {
         doubt = awaited->second;
       } else if (disks_gone_ || std::cmp_less(std::popcount(finding.held | finding.doubtful),
                                               finding.segment.placement.data_shards())) {
+        if (find_unlisted(finding.segment)) break;
         fail(Errc::lost, "a segment is in neither tier");
       } else {
         doubt = failure(Errc::unavailable,
@@ -118,6 +120,29 @@ ReadabilityCheck::Findings ReadabilityCheck::ask_every_holder(const Findings& ea
   return short_of_shards;
 }
 
+// Up to release 0.5.0 a slot could forget its holders, and a recovered map may be an old one.
+bool ReadabilityCheck::find_unlisted(const format::SegmentRef& segment) {
+  const auto map = links_.map();
+  protocol::FindShards request;
+  for (std::uint32_t index = 0; index < segment.placement.shards(); ++index)
+    request.shards.push_back(segment.shard(index));
+  query::Relist found{segment.placement.group_number()};
+  auto replies = links_.ask_all(request, wait);
+  for (NodeId node = 0; node < replies.size(); ++node) {
+    if (!replies[node].ok()) continue;
+    for (const std::uint32_t index : replies[node].value().held) {
+      if (const auto listed = map->holders(segment, index);
+          !listed.empty() && std::ranges::count(listed, node) == 0)
+        found.holders.emplace_back(segment.slot_of(index), node);
+    }
+  }
+  if (found.holders.empty()) return false;
+  relist_(found);
+  if (links_.map()->groups == map->groups)
+    fail(Errc::unavailable, "the map does not show all nodes that have shards");
+  return true;
+}
+
 void ReadabilityCheck::erase_archived(Findings& findings) {
   std::set<format::PackId> distinct;
   for (const Survey::Finding& finding : findings) distinct.insert(finding.segment.id.pack);
@@ -137,7 +162,8 @@ void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disk
   const auto in_archive = [&](const format::PackId& pack) {
     return node.archive->size_of(object_name(pack), {.stop = patience.stop}).has_value();
   };
-  ReadabilityCheck check(node.links(), in_archive, patience, stopped, disks_gone);
+  const auto relist = [&](const query::Relist& found) { node.session.ask(found, patience); };
+  ReadabilityCheck check(node.links(), in_archive, relist, patience, stopped, disks_gone);
   std::set<TxnId> unreadable;
   std::set<TxnId> spared;
   // Only its heirs can answer for what they borrow from a lost version, whenever that was given up.

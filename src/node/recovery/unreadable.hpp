@@ -13,10 +13,12 @@ class ReadabilityCheck {
  public:
   /// Is called on several threads at once.
   using InArchive = std::function<bool(const format::PackId&)>;
+  /// Returns once the map has the change.
+  using Relist = std::function<void(const commit::query::Relist&)>;
 
   /// `patience` is for the other nodes that do not answer. With `disks_gone`, shards that a disk cannot vouch
   /// for count as absent.
-  ReadabilityCheck(client::Links& links, InArchive in_archive, client::Patience patience,
+  ReadabilityCheck(client::Links& links, InArchive in_archive, Relist relist, client::Patience patience,
                    std::set<NodeId> stopped, bool disks_gone = false);
 
   /// These throw Lost if a segment that was added is in neither tier, and another failure if that is not
@@ -32,9 +34,12 @@ class ReadabilityCheck {
   /// Returns the findings that are still not readable.
   Findings ask_every_holder(const Findings& earlier);
   void erase_archived(Findings& findings);
+  /// Asks every node. Returns whether one had shards that the map did not show, and now does.
+  bool find_unlisted(const format::SegmentRef& segment);
 
   client::Links& links_;
   const InArchive in_archive_;
+  const Relist relist_;
   const client::Patience patience_;
   const std::set<NodeId> stopped_;
   const bool disks_gone_;

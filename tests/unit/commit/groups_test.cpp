@@ -282,5 +282,29 @@ TEST(StandIns, ASecondSlotStaysInItsRack) {
   EXPECT_EQ(cluster.loads(), (std::vector{0, 2, 0, 2, 1, 1, 1, 1}));
 }
 
+TEST(Groups, NoHolderIsForgottenUntilTheShardsHaveMoved) {
+  for (const bool retire : {false, true}) {
+    Membership members(64);
+    Cluster cluster(members);
+    const std::vector<Group> first = cluster.map.groups;
+    std::set<NodeId> dead;
+    for (NodeId node = 0; node < 48; ++node) {
+      retire ? void(members[node].tenure = Tenure::leaving) : void(dead.insert(node));
+      cluster.map.set_members(members);
+      cluster.map.nodes[node].up = retire;
+      cluster.map.set_groups(regroup(cluster.map, [&](NodeId one) { return dead.contains(one); }, false));
+    }
+    for (std::size_t group = 0; group < first.size(); ++group) {
+      for (std::size_t slot = 0; slot < first[group].size(); ++slot)
+        ASSERT_EQ(std::ranges::count(cluster.map.groups[group][slot], first[group][slot].front()), 1);
+    }
+    for (int round = 0; round < 40; ++round)
+      cluster.map.set_groups(regroup(cluster.map, [&](NodeId one) { return dead.contains(one); }, true));
+    for (const Group& group : cluster.map.groups) {
+      for (const Slot& slot : group) ASSERT_LE(slot.size(), 4);
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cairn::commit

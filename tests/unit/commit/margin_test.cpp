@@ -39,6 +39,12 @@ TEST_F(Margin, WithOneShardToSpareTheHoldersAreAskedAfresh) {
   EXPECT_EQ(verdicts.at(1).state, State::committed);
 }
 
+TEST_F(Margin, AHolderThatARecoveryHasFoundIsListedForGood) {
+  for (int copies = 0; copies < 2; ++copies) EXPECT_TRUE(ask(query::Relist{0, {{1, 3}}}).status.ok());
+  EXPECT_EQ(ask(query::Relist{1, {{1, 3}}}).status.code, Errc::invalid);
+  EXPECT_EQ(Ledger(catalog).groups(), (std::vector<Group>{{{0}, {1, 3}, {2}, {3}}}));
+}
+
 TEST_F(Margin, RepairGoesOnFromWhereAnUpheavalFoundIt) {
   constexpr VersionId versions = 40;
   for (VersionId version = 1; version <= versions; ++version) write(version);

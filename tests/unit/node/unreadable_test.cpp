@@ -48,7 +48,11 @@ class Readability : public testing::Test {
 
   Errc check(const std::function<void()>& once_begun = [] {}) {
     const auto in_archive = [this](const format::PackId&) { return ++archive_requests, archived; };
-    ReadabilityCheck check(cluster.links, in_archive, {0ms}, {0, 1, 2}, disks_gone);
+    const auto relist = [this](const commit::query::Relist& found) {
+      for (const auto& [slot, node] : found.holders) map.groups.at(found.group).at(slot).push_back(node);
+      publish();
+    };
+    ReadabilityCheck check(cluster.links, in_archive, relist, {0ms}, {0, 1, 2}, disks_gone);
     once_begun();
     return attempt([&] {
              for (std::uint32_t number = 0; number < count; ++number) check.add(segment(number));
@@ -123,6 +127,13 @@ TEST_F(Readability, ANodeThatIsNamedAsStoppedCountsIfItAnswers) {
   EXPECT_EQ(check(), Errc::ok);
   replies[0] = Reply::failure;
   EXPECT_EQ(check(), Errc::lost);
+}
+
+TEST_F(Readability, ANodeThatNoSlotListsIsAskedAndListed) {
+  map.groups = {{{1}, {1}, {2}}};
+  publish();
+  EXPECT_EQ(check(), Errc::ok);
+  EXPECT_EQ(map.groups[0][0], (commit::Slot{1, 0}));
 }
 
 }  // namespace
