@@ -25,6 +25,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [parents](parents.md): A version records the one that it continues, and going back abandons the rest.
 - [bases-and-pruning](bases-and-pruning.md): A version on a base has a whole index, and a sweep spares the packs that it borrows.
 - [unchanged-blocks](unchanged-blocks.md): With `reuse`, an earlier version lends the bytes that have not changed.
+- [borrowed-memory](borrowed-memory.md): What is stored of borrowed memory is a copy whose digest is that of the put.
 - [deleting-runs](deleting-runs.md): A run is deleted by pruning it, and then renaming its records.
 
 ## The catalog and recovery

@@ -289,7 +289,7 @@ CAIRN_API cairn_code cairn_put_borrowed(cairn_transaction* transaction, const ch
 /// The same two, from memory of this type.
 CAIRN_API cairn_code cairn_put_as(cairn_transaction* transaction, const char* key, cairn_type type,
                                   const void* data, size_t size, const cairn_layout* layout, bool borrow);
-/// Gathers the elements straight into the library's buffers. With `borrow`, a dense section is not copied.
+/// Gathers the elements straight into the library's buffers. With `borrow`, a dense section is borrowed.
 CAIRN_API cairn_code cairn_put_section(cairn_transaction* transaction, const char* key,
                                        const cairn_section* section, bool borrow);
 /// Fills up to `capacity` bytes and stores how many; 0 ends the block. Stopping aborts the version.

@@ -216,11 +216,10 @@ class CAIRN_API Transaction {
     const Type type = sizeof(T) == 1 ? element_of<T>() : Type::bytes;  // The pointer tells a wider one.
     put(key, values.data(), values.size() * sizeof(T), Layout{type, std::move(shape)});
   }
-  /// Copies nothing. The memory must stay unchanged until the commit has ended or abort has returned. If
-  /// the program ends first, or drops this and its Commits, the version is aborted. For data that does not
-  /// compress, it saves a seventh of the CPU, 45 MiB, and the first version's page faults. `put` copies
-  /// because a program may reuse its memory at once. Borrow what lies still anyway, as before a blocking
-  /// commit. See journal/writer-cpu.md.
+  /// Takes only a digest, so it never waits for memory. The caller's must stay unchanged until the commit has
+  /// ended or abort has returned. If it changes before it is read, or the program ends first, or drops this
+  /// and its Commits, the version is aborted. `put` copies at once, because a program may reuse its memory.
+  /// Borrow what lies still anyway, and is too large for `memory_bytes`. See journal/borrowed-memory.md.
   void put_borrowed(std::string_view key, Pointer<const void> data, std::size_t size,
                     const Layout& layout = {});
   /// Puts a block of any size. `source` fills up to `capacity` bytes and returns how many; 0 ends it. A put

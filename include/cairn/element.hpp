@@ -202,11 +202,29 @@ template <class T, std::size_t Extent>
 struct Refers<std::span<T, Extent>> : std::true_type {};
 #endif
 
-/// Whether the bytes of T are, at any depth, the addresses of its values. A struct is taken at its word.
+template <class T>
+using Completeness = decltype(sizeof(T));
+
+/// Whether T has virtual functions, or something to free, as a struct with a vector has. A wrapper of a value
+/// that is assigned bit by bit is judged by that value.
+template <class T>
+constexpr bool is_more_than_bytes() {
+  if constexpr (std::is_class_v<T> || std::is_union_v<T>) {
+    if constexpr (has<Completeness, T>) {
+      return std::is_polymorphic_v<T> || !(std::is_trivially_destructible_v<T> ||
+                                           (has<Value, T> && std::is_trivially_copy_assignable_v<T>));
+    }
+  }
+  return false;
+}
+
+/// Whether the bytes of T are, at any depth, the addresses of its values. A plain struct is taken at its
+/// word.
 template <class T, class Plain = std::remove_cv_t<std::remove_all_extents_t<T>>>
 constexpr bool holds_addresses() {
-  if constexpr (!Refers<Plain>::value && has<Value, Plain>) return holds_addresses<Value<Plain>>();
-  return Refers<Plain>::value;
+  constexpr bool refers = Refers<Plain>::value || is_more_than_bytes<Plain>();
+  if constexpr (!refers && has<Value, Plain>) return holds_addresses<Value<Plain>>();
+  return refers;
 }
 
 /// False for a view that says, by its strides or its iterators, that its elements are not the size() at

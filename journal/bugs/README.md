@@ -71,6 +71,11 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Saving and restoring files
 
+- [`save --base` missed two changed signs](base-digest-misses-two-signs.md)
+- [An empty host passed after the ranks had changed](empty-host-passes-on-other-ranks.md)
+- [`restore` replaced a file that was mapped for writing](restore-replaces-a-mapped-file.md)
+- [`save` dropped and `restore` deleted a user's `.cairn-restored-from`](restore-takes-names-for-its-own.md)
+- [`--exclude` left out the checkpoint by a second reading](pattern-has-two-meanings.md)
 - [Another user's mapping was saved in two states](another-users-mapping.md)
 - [`save` left out a checkpoint that lay behind a link](checkpoint-behind-a-link.md)
 - [A command took the pipe of a producer that had failed for an empty input](command-takes-a-failed-pipe-for-empty.md)
@@ -115,6 +120,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Libraries and languages
 
+- [Structs were saved as addresses, or cut short](structs-are-taken-at-their-word.md)
+- [Some ways out dropped a background commit in silence, or never ended](ways-out-drop-a-commit.md)
+- [An exit committed memory that its destructors had freed](exit-reads-freed-memory.md)
+- [Borrowed memory that changed was committed, wrong or unreadable](borrowed-memory-is-not-what-was-put.md)
 - [A writer crashed once](a-writer-crashed-once.md)
 - [A MultiFab whose boxes overlap aborted every checkpoint](amrex-boxes-that-overlap.md)
 - [A MultiFab on coarsened boxes did not get its ghost cells back](amrex-coarsened-loses-ghosts.md)

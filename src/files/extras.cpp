@@ -8,6 +8,7 @@
 #include <cstdio>
 
 #include "base/result.hpp"
+#include "files/own_names.hpp"
 #include "files/place.hpp"
 #include "files/properties.hpp"
 #include "files/scan.hpp"
@@ -16,8 +17,8 @@ namespace cairn::files {
 namespace {
 
 bool is_no_data(std::string_view path) {
-  return path.starts_with(staging_prefix) || path.starts_with(record_prefix) ||
-         path.starts_with(extra_prefix) || path == "lost+found" || name_in_parent(path) == probe_name;
+  return path.starts_with(staging_prefix) || is_record_name(path) || is_extra_name(path) ||
+         path == "lost+found" || name_in_parent(path) == probe_name;
 }
 
 std::string listed(const Folder& target, const std::vector<std::string>& paths) {

@@ -6,6 +6,7 @@
 
 #include "client/tree/tree.hpp"
 #include "files/notes.hpp"
+#include "files/own_names.hpp"
 
 namespace cairn::files {
 
@@ -19,7 +20,7 @@ struct Meeting {
   std::string staging_name() const { return std::string(staging_prefix) + name; }
   std::string record_name() const { return std::string(record_prefix) + name; }
   /// Tells late ranks that the restore was called off. It is passed over and removed as a record is.
-  std::string notice_name() const { return record_name() + "-called-off"; }
+  std::string notice_name() const { return record_name().append(notice_suffix); }
 };
 
 /// For ranks with no coordinator, whose meeting's name an earlier restore may have had. Returns once all have

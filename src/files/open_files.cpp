@@ -1,7 +1,10 @@
 #include "files/open_files.hpp"
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include <algorithm>
 #include <cctype>
+#include <fstream>
 #include <map>
 
 #include "base/result.hpp"
@@ -20,22 +23,45 @@ std::vector<fs::path> paths_below(const fs::path& folder) {
   return paths;
 }
 
-/// The links in /proc to what is open for writing, by the last name of each file. The files themselves are
-/// not looked at, as some may be on a file system that hangs.
-std::multimap<std::string, fs::path, std::less<>> open_for_writing() {
-  std::multimap<std::string, fs::path, std::less<>> links;
+struct Opening {
+  std::string process;
+  fs::path way;  ///< It may lead to the file.
+};
+using Openings = std::multimap<std::string, Opening, std::less<>>;
+
+void add_descriptors(const fs::path& process, Openings& openings) {
+  for (const fs::path& link : paths_below(process / "fd")) {
+    std::error_code error;
+    const fs::path file = fs::read_symlink(link, error);
+    // A link has the mode in which its file was opened.
+    if (struct stat about{};
+        file.is_absolute() && lstat(link.c_str(), &about) == 0 && (about.st_mode & S_IWUSR) != 0)
+      openings.emplace(file.filename(), Opening{process.filename(), link});
+  }
+}
+
+void add_mappings(const fs::path& process, Openings& openings) {
+  std::ifstream maps(process / "maps");
+  for (std::string range, mode, rest; std::getline(maps >> range >> mode, rest);) {
+    const std::size_t slash = rest.find('/');
+    if (slash == rest.npos || mode.find('w') == mode.npos || !mode.ends_with('s')) continue;
+    const fs::path file = boost::replace_all_copy(rest.substr(slash), "\\012", "\n");
+    // The process may have mounts of its own.
+    for (const fs::path& way : {file, process / "root" / file.relative_path()})
+      openings.emplace(file.filename(), Opening{process.filename(), way});
+  }
+}
+
+/// What is open or mapped for writing, by the last name of each file. The files themselves are not looked at,
+/// as some may be on a file system that hangs.
+Openings open_for_writing() {
+  Openings openings;
   for (const fs::path& process : paths_below("/proc")) {
     if (std::isdigit(static_cast<unsigned char>(process.filename().native().front())) == 0) continue;
-    for (const fs::path& link : paths_below(process / "fd")) {
-      std::error_code error;
-      const fs::path file = fs::read_symlink(link, error);
-      // A link has the mode in which its file was opened.
-      if (struct stat about{};
-          file.is_absolute() && lstat(link.c_str(), &about) == 0 && (about.st_mode & S_IWUSR) != 0)
-        links.emplace(file.filename(), link);
-    }
+    add_descriptors(process, openings);
+    add_mappings(process, openings);
   }
-  return links;
+  return openings;
 }
 
 }  // namespace
@@ -49,14 +75,14 @@ void check_none_is_open(Folder& target, const std::vector<Entry>& entries) {
       auto looked = attempt([&] { return target.status(entry.path); });  // Its folder may be missing.
       const auto there = looked.ok() ? looked.value() : std::nullopt;
       struct stat open{};
-      if (!there || !S_ISREG(there->st_mode) || stat(link->second.c_str(), &open) != 0 ||
+      if (!there || !S_ISREG(there->st_mode) || stat(link->second.way.c_str(), &open) != 0 ||
           open.st_dev != there->st_dev || open.st_ino != there->st_ino)
         continue;
       fail(Errc::refused,
            "process {} has {} open for writing, and would lose all further output if the version's file "
            "replaced it; nothing was changed. Close it, or move it out of the folder. If it is a job's "
            "output, leave it out of saves with --exclude",
-           link->second.parent_path().parent_path().filename().native(), target.show(entry.path));
+           link->second.process, target.show(entry.path));
     }
   }
 }

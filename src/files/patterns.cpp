@@ -4,26 +4,32 @@
 
 #include <algorithm>
 
+#include "base/result.hpp"
+#include "base/text.hpp"
+
 namespace cairn::files {
 namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<Pattern> readings_of(const std::string& typed, const std::string& folder) {
+Pattern as_typed(const std::string& typed) {
   const fs::path normal = fs::path(typed).lexically_normal();
   const bool folders_only = !normal.has_filename();
   const fs::path path = folders_only ? normal.parent_path() : normal;
-  std::vector<Pattern> readings{
-      {path.relative_path(), typed.starts_with("./") || path.is_absolute(), folders_only}};
-  // As the shell would complete it: the path from here, or from the root, to something in the folder.
-  if (!path.has_parent_path()) return readings;
+  return {path.relative_path(), typed.starts_with("./") || path.is_absolute(), folders_only};
+}
+
+/// As the shell would complete it: the path from here, or from the root, to something in the folder.
+std::optional<Pattern> as_path(const std::string& typed, const std::string& folder) {
+  const Pattern plain = as_typed(typed);
+  const fs::path path = typed.starts_with('/') ? '/' + plain.glob : plain.glob;
+  if (!path.has_parent_path()) return std::nullopt;
   std::error_code unresolved;
   const fs::path whole = fs::absolute(path).lexically_normal();
   const fs::path real = fs::weakly_canonical(whole.parent_path(), unresolved) / whole.filename();
   const fs::path within = real.lexically_relative(fs::canonical(folder));
-  if (!within.empty() && *within.begin() != ".." && within != ".")
-    readings.push_back({within, true, folders_only});
-  return readings;
+  if (within.empty() || *within.begin() == ".." || within == ".") return std::nullopt;
+  return Pattern{within, true, plain.folders_only};
 }
 
 /// A * also matches slashes, so **/ needs care only where it stands for no folder at all.
@@ -65,13 +71,32 @@ Patterns::Patterns(const std::vector<std::string>& typed, const std::string& fol
   for (const std::string& text : typed) {
     if (!has_wildcard(text)) unmatched_names_.insert(text);
     if (text.empty()) continue;
-    std::ranges::move(readings_of(text, folder), std::back_inserter(patterns_));
-    typed_as_.resize(patterns_.size(), text);
+    const Pattern plain = as_typed(text);
+    const std::optional<Pattern> path = as_path(text, folder);
+    const bool from_outside = text.starts_with('/') || plain.glob.starts_with("../");
+    patterns_.push_back(path && from_outside ? *path : plain);
+    typed_as_.push_back(text);
+    const fs::path first = fs::path(folder) / plain.glob.substr(0, plain.glob.find('/'));
+    if (std::error_code absent; path && !from_outside && !fs::exists(fs::symlink_status(first, absent)))
+      doubts_.emplace_back(text, *path);
+  }
+}
+
+void Patterns::check_no_doubt(Folder& folder, const std::string& path) const {
+  for (const auto& [typed, other] : doubts_) {
+    if (!matches(other, folder, path)) continue;
+    fail(Errc::invalid,
+         "the pattern {} does not match {}, as patterns start within {}; write {} to match it, or else put a "
+         "wildcard into the pattern's first name, as in 'ou[t]/'",
+         quote(typed), folder.show(path), folder.show(""), quote("./" + other.glob));
   }
 }
 
 bool Patterns::match(Folder& folder, const std::string& path) const {
-  return std::ranges::any_of(patterns_, [&](const Pattern& one) { return matches(one, folder, path); });
+  const bool any =
+      std::ranges::any_of(patterns_, [&](const Pattern& one) { return matches(one, folder, path); });
+  if (!any) check_no_doubt(folder, path);
+  return any;
 }
 
 bool Patterns::match_and_note(Folder& folder, const std::string& path) {
@@ -81,6 +106,7 @@ bool Patterns::match_and_note(Folder& folder, const std::string& path) {
     unmatched_names_.erase(typed_as_[i]);
     any = true;
   }
+  if (!any) check_no_doubt(folder, path);
   return any;
 }
 

@@ -10,10 +10,11 @@ namespace cairn::files {
 
 class Patterns {
  public:
-  /// `folder` is the tree's top, with which a typed pattern may start. `others` match too.
+  /// `folder` is the tree's top, into which a pattern may lead that starts with / or ../. `others` match too.
   Patterns(const std::vector<std::string>& typed, const std::string& folder,
            std::vector<Pattern> others = {});
 
+  /// Throws Invalid if none matches, but one may have been meant to.
   bool match(Folder& folder, const std::string& path) const;
   /// The same, and notes which patterns have matched.
   bool match_and_note(Folder& folder, const std::string& path);
@@ -22,8 +23,12 @@ class Patterns {
   const std::set<std::string>& unmatched_names() const { return unmatched_names_; }
 
  private:
+  void check_no_doubt(Folder& folder, const std::string& path) const;
+
   std::vector<Pattern> patterns_;
-  std::vector<std::string> typed_as_;  ///< For each of the patterns. One spelling may have several.
+  std::vector<std::string> typed_as_;  ///< For each of the patterns.
+  /// Typed patterns that may have been meant as paths from the working folder, each with that meaning.
+  std::vector<std::pair<std::string, Pattern>> doubts_;
   std::set<std::string> unmatched_names_;
 };
 

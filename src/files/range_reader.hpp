@@ -14,7 +14,9 @@ namespace cairn::files {
 /// Reads some ranges of a file as one stream, and digests it.
 class RangeReader {
  public:
-  RangeReader(const Descriptor& file, std::vector<Range> ranges) : file_(file), ranges_(std::move(ranges)) {}
+  /// Its digest can be compared with `earlier`.
+  RangeReader(const Descriptor& file, std::vector<Range> ranges, std::string_view earlier = {})
+      : file_(file), ranges_(std::move(ranges)), digest_(earlier) {}
 
   /// Returns how many bytes it read: 0 after the last range, or at the file's end.
   std::size_t read(ByteSpan into);
@@ -22,13 +24,13 @@ class RangeReader {
   void skim(const std::function<void()>& pulse);
   /// False before the last range has been read, so also if the file was cut short.
   bool complete() const { return next_ == ranges_.size(); }
-  std::string digest() const { return digest_.value(); }
+  std::string digest() { return digest_.value(); }
 
  private:
   const Descriptor& file_;
   std::vector<Range> ranges_;
   std::size_t next_ = 0;
-  Digest digest_;
+  ContentDigest digest_;
 };
 
 /// The holes within a range of a file, but for short ones. `about` is the file's status.

@@ -103,7 +103,10 @@ void Save::cut_as_in_base() {
 bool Save::has_data_in(const Version& version) const {
   if (!holds_tree(version)) return version.info().bytes > 0;
   const SavedTree tree = load_tree(version);
-  const std::string prefix = tree.per_rank && !top_.empty() ? top_ + '/' : "";
+  // With other ranks, nothing tells which of its folders was this one.
+  const bool had_folder = tree.per_rank && !top_.empty() && tree.ranks == me_.participant.ranks &&
+                          find(tree.entries, top_) != nullptr;
+  const std::string prefix = had_folder ? top_ + '/' : "";
   return std::ranges::any_of(
       tree.entries, [&](const Entry& entry) { return entry.size > 0 && entry.path.starts_with(prefix); });
 }
@@ -153,14 +156,14 @@ void Save::erase_vanished(Transaction& transaction) const {
   for (std::uint32_t gone = ranks; gone < base_.ranks; ++gone) transaction.erase(list_key(gone));
 }
 
-const std::string* Save::digest_in_base(const Task& task) const {
+std::string_view Save::digest_in_base(const Task& task) const {
   const Entry& entry = entries_[task.entry];
   const Entry* old = find(base_.entries, entry.path);
-  if (old == nullptr || old->piece_bytes != entry.piece_bytes) return nullptr;
+  if (old == nullptr || old->piece_bytes != entry.piece_bytes) return {};
   const auto digest = old->digests.find(task.piece);
   const bool alike = digest != old->digests.end() && old->stored_under_path() == entry.stored_under_path() &&
                      old->data_of(task.piece) == entry.data_of(task.piece);
-  return alike ? &digest->second : nullptr;
+  return alike ? digest->second : std::string_view();
 }
 
 void Save::check_unchanged(const Folder& folder, const Task& task, const struct stat& now) const {
@@ -206,18 +209,18 @@ bool Save::read(Folder& folder, const Task& task, ByteSpan into) const {
   return stamp_suffices;
 }
 
-std::string Save::digest_on_disk(Folder& folder, std::size_t entry, Range range,
-                                 const std::vector<Range>& data, const Pulse& pulse) const {
+void Save::read_again(Folder& folder, const Recheck& recheck, const Pulse& pulse) const {
+  const std::size_t entry = recheck.entry;
   const std::string_view path = path_on_disk(entries_[entry]);
   const Descriptor file = open_scanned(folder, path);
-  RangeReader reader(file, data);
+  RangeReader reader(file, recheck.data, recheck.digest);
   reading(folder, path, [&] { reader.skim(pulse); });
   const struct stat about = status_of(folder, file, path);
   check_unchanged(folder, {entry}, about);
-  if (!reading(folder, path, [&] { return holes_are_empty(file, about, range, data); }))
+  if (!reading(folder, path, [&] { return holes_are_empty(file, about, recheck.range, recheck.data); }) ||
+      reader.digest() != recheck.digest)
     fail_changed(folder, path);
   pulse();
-  return reader.digest();
 }
 
 // A file may have changed unseen before it was read, and after another was: a lease vouches only for the time
@@ -238,11 +241,7 @@ void Save::check_all_stamps(Workers& workers, const Pulse& pulse) {
 // Bytes that are the same at both readings were all there together, at the moment between the two.
 void Save::check_contents(Workers& workers, const Pulse& pulse) {
   workers.for_each(rechecks_.size(), divide_up(rechecks_.size() + 1, 4 * me_.threads),
-                   [&](std::size_t i, Folder& folder) {
-                     const auto& [entry, range, data, digest] = rechecks_[i];
-                     if (digest_on_disk(folder, entry, range, data, pulse) != digest)
-                       fail_changed(folder, path_on_disk(entries_[entry]));
-                   });
+                   [&](std::size_t i, Folder& folder) { read_again(folder, rechecks_[i], pulse); });
 }
 
 void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Workers& workers,
@@ -264,9 +263,9 @@ void Save::put_small(Transaction& transaction, std::span<const Task> tasks, Work
   workers.for_each(tasks.size(), divide_up(tasks.size(), 4 * me_.threads),
                    [&](std::size_t i, Folder& folder) {
                      loaded[i].stamp_suffices = read(folder, tasks[i], loaded[i].bytes);
-                     loaded[i].digest = digest_of(loaded[i].bytes);
-                     const std::string* old = digest_in_base(tasks[i]);
-                     loaded[i].in_base = old != nullptr && *old == loaded[i].digest;
+                     const std::string_view old = digest_in_base(tasks[i]);
+                     loaded[i].digest = ContentDigest(old).add(loaded[i].bytes).value();
+                     loaded[i].in_base = old == loaded[i].digest;
                      pulse();
                    });
   for (std::size_t i = 0; i < tasks.size(); ++i) {
@@ -287,11 +286,11 @@ void Save::put_large(Transaction& transaction, const Task& task, const OnBytes& 
   const Range range{entry.offset_of(task.piece), entry.size_of(task.piece)};
   entry.holes.merge(find_holes(file, status_of(folder_, file, path), range));
   const std::vector<Range> data = entry.data_of(task.piece);
-  std::optional<RangeReader> reader(std::in_place, file, data);
+  const std::string_view old = digest_in_base(task);
+  std::optional<RangeReader> reader(std::in_place, file, data, old);
 
-  const std::string* old = digest_in_base(task);
-  if (old != nullptr) reading(folder_, path, [&] { reader->skim([&] { transaction.advance(); }); });
-  if (old != nullptr && *old == reader->digest()) {
+  if (!old.empty()) reading(folder_, path, [&] { reader->skim([&] { transaction.advance(); }); });
+  if (!old.empty() && old == reader->digest()) {
     on_bytes(range.size);
   } else {
     reader.emplace(file, data);

@@ -49,16 +49,16 @@ class Save {
   /// Whether this rank has the entry, or its first piece.
   bool is_mine(std::size_t entry) const;
   void erase_vanished(Transaction& transaction) const;
-  /// The digest of the base's block for this task, if that block could stay.
-  const std::string* digest_in_base(const Task& task) const;
+  /// The digest of the base's block for this task, if that block could stay. Otherwise empty.
+  std::string_view digest_in_base(const Task& task) const;
   void check_unchanged(const Folder& folder, const Task& task, const struct stat& now) const;
   struct stat check_stamp(Folder& folder, std::size_t entry) const;
   void check_folder_or_link(Folder& folder, std::size_t entry, const Pulse& pulse) const;
   /// Returns whether a later change would show in the stamp.
   bool read(Folder& folder, const Task& task, ByteSpan into) const;
-  /// Of the `data` of a range, of which the rest must be zeros.
-  std::string digest_on_disk(Folder& folder, std::size_t entry, Range range, const std::vector<Range>& data,
-                             const Pulse& pulse) const;
+  struct Recheck;
+  /// Also checks that the rest of its range is zeros.
+  void read_again(Folder& folder, const Recheck& recheck, const Pulse& pulse) const;
   bool divided() const { return me_.per == Per::job && me_.participant.ranks > 1; }
   void check_all_stamps(Workers& workers, const Pulse& pulse);
   void check_contents(Workers& workers, const Pulse& pulse);

@@ -6,6 +6,7 @@
 #include "base/serial.hpp"
 #include "base/text.hpp"
 #include "client/tree/digest.hpp"
+#include "files/own_names.hpp"
 #include "files/properties.hpp"
 #include "files/workers.hpp"
 
@@ -13,7 +14,7 @@ namespace cairn::files {
 namespace {
 
 bool left_by_restore(std::string_view path) {
-  return path.starts_with(extra_prefix) || name_in_parent(path).starts_with(record_prefix);
+  return is_extra_name(path) || is_record_name(name_in_parent(path));
 }
 
 /// Fills in all but the path.

@@ -114,7 +114,7 @@ void TempTree::check_or_call_off(const Duties& duties) {
 void TempTree::supersede_others() {
   for (const std::string& name : fresh_names(target_, "")) {
     // A rank that has yet to see its record must not take the target for its own.
-    if (name.starts_with(record_prefix)) target_.remove(name);
+    if (is_record_name(name)) target_.remove(name);
     if (!name.starts_with(staging_prefix) || name == name_) continue;
     auto other = attempt([&] { return target_.below(name); });
     if (!other.ok()) continue;

@@ -42,6 +42,9 @@ compile() {
 using namespace std;
 struct Name { using traits_type = char_traits<char>; using element_type = char; char text[8]; };
 struct Metres { using type = double; using value_type = double; double& get(); ~Metres() {} double value; };
+struct State { double time; vector<double> density; };
+struct Shape { virtual double area(); };
+struct Opaque;
 void use(cairn::Transaction& tx, cairn::Version& v, $1& x) { $2; }
 END
 }
@@ -58,9 +61,13 @@ vector<vector<double>>|tx.put("k", x.data(), 8)
 vector<double>|v.get("k", 0, &x, 8)
 valarray<double>|tx.put("k", &x, 8)
 shared_ptr<double[]>|tx.put("k", &x, 8)
+State|tx.put("k", &x, sizeof x)
+array<State, 2>|v.get("k", 0, &x, sizeof x)
+Shape|v.get("k", 0, &x, sizeof x)
 END
 for type in 'ranges::reverse_view<span<double>>' 'vector<double>::iterator' 'ranges::subrange<list<double>::iterator>'; do
   [[ $(compile "$type" 'v.get("k", 0, x)') == *"this refers to other memory"* ]] || { echo "$type compiles" && exit 1; }
 done
 compile 'span<array<complex<double>, 2>>' 'tx.put("k", x); v.get("k", 0, x); v.get("k", 0, x[0])'
 compile 'pair<Name, Metres>' 'tx.put("k", &x.first, 8); tx.put("k", &x.second, 8)'
+compile Opaque 'tx.put("k", &x, 8)'

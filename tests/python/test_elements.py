@@ -1,5 +1,6 @@
 """Complex numbers, float16, booleans and records."""
 
+import ctypes
 import io
 import json
 import subprocess
@@ -112,3 +113,13 @@ def test_a_slice_masks_its_gaps(run: cairn.Run, dtype: str) -> None:
         for start in 0, 2:
             tx.put_box("u", [start], np.ones(1, dtype))
     assert run.open(1).array("u")[:].tolist() == [1, None, 1]
+
+
+def test_packed_structs_are_not_taken_for_integers(run: cairn.Run) -> None:
+    class Cell(ctypes.Structure):
+        _pack_ = 1
+        _fields_ = [("material", ctypes.c_int32), ("density", ctypes.c_double)]
+
+    cells: Any = (Cell * 100)()
+    with pytest.raises(cairn.Invalid, match="records"):
+        run.begin(1).put_box("cells", [0], cells)

@@ -72,6 +72,44 @@ def test_a_forked_worker_fails_for_a_commit_that_failed(run: cairn.Run, waits: b
     assert result.stdout.split() == ["buffered", "0" if waits else "1"]
 
 
+WAYS_OUT = ["os._exit(0)", "os.execlp('true', 'true')"]
+
+
+@pytest.mark.parametrize("ending", ["", "store.close()", *WAYS_OUT])
+def test_every_ending_saves_a_commit_that_an_open_version_holds_up(run: cairn.Run, ending: str) -> None:
+    script(run, f"""
+        store = cairn.connect()
+        run = store.run(run.name)
+        early = run.begin(1, deadline=None)
+        with run.begin(2) as tx:
+            tx.put("key", np.arange(9), copy=False)
+            tx.commit_async()
+        {ending}
+        """)
+    assert run.open(2).get("key")[-1] == 8
+
+
+@pytest.mark.parametrize("ending, status", [*zip(WAYS_OUT, [1, 0]), ("os._exit(9)", 9)])
+def test_no_way_out_hides_a_failure(run: cairn.Run, ending: str, status: int) -> None:
+    assert "a commit" in script(run, f"commit = {DOOMED}; {ending}", status=status).stderr
+
+
+def test_a_worker_that_a_daemon_thread_forked_lives_to_hear_of_a_failure(run: cairn.Run) -> None:
+    script(run, f"""
+        import multiprocessing
+
+        def work(name):
+            run = cairn.connect().run(name)
+            commit = {DOOMED}
+            commit.ready(None)
+            time.sleep(0.3)
+            return commit.failure()
+
+        with multiprocessing.get_context("fork").Pool(1, maxtasksperchild=1) as pool:
+            assert all(pool.map_async(work, [run.name, run.name + "-2"], 1).get(60))
+        """)
+
+
 def test_exit_while_daemon_threads_are_in_calls(run: cairn.Run) -> None:
     result = script(run, """
         import itertools, threading

@@ -1,11 +1,9 @@
 // borrow_probe RUN: saves versions from borrowed memory, as the lines of its input say. It answers each line.
 //
-//   lend     begins the next version, and lends it fresh pages
-//   change   overwrites them, which a program must not do
-//   start    starts the commit
-//   wait     waits for it, and makes them unreadable at once
-//   drop     destroys its handles, and makes them unreadable at once
-//   check    reads that version back
+//   lend     begins the next version, and lends it fresh pages; `lend little` so few that they wait for the
+//   commit change   overwrites them, which a program must not do start    starts the commit wait     waits
+//   for it, and makes them unreadable at once drop     destroys its handles, and makes them unreadable at
+//   once throw    the same, by an exception that it catches check    reads that version back
 #include <sys/mman.h>
 #include <cairn/cairn.hpp>
 
@@ -28,12 +26,12 @@ class Probe {
   explicit Probe(const char* run) : run_(cairn::Store::connect().run(run)) {}
 
   std::string obey(const std::string& order) {
-    if (order == "lend") {
+    if (order.starts_with("lend")) {
       pages_ = static_cast<std::uint64_t*>(
           mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
       std::ranges::copy(noise(++version_), pages_);
       transaction_ = run_.begin(version_);
-      transaction_->put_borrowed("data", pages_, bytes);
+      transaction_->put_borrowed("data", pages_, order == "lend" ? bytes : 8000);
     } else if (order == "start") {
       commit_ = transaction_.value().commit_async();
     } else if (order == "change") {
@@ -45,6 +43,14 @@ class Probe {
       commit_.reset();
       transaction_.reset();
       mprotect(pages_, bytes, PROT_NONE);
+    } else if (order == "throw") {
+      try {
+        transaction_.reset();
+        const auto last = std::exchange(commit_, {});
+        throw std::domain_error("the step did not converge");
+      } catch (const std::domain_error&) {
+        mprotect(pages_, bytes, PROT_NONE);
+      }
     } else {
       std::vector<std::uint64_t> words(bytes / 8);
       run_.open(version_).get("data", 0, words.data(), bytes);

@@ -1,5 +1,6 @@
 // process_probe RUN CASE: a program that ends, forks or leaves out its participant in one way.
 #include <cairn/cairn.h>
+#include <sys/mman.h>
 #include <sys/wait.h>
 #include <unistd.h>
 #include <cairn/cairn.hpp>
@@ -106,14 +107,44 @@ int begin_in_c(const std::string& name, const cairn_participant* me) {
   return 2;
 }
 
+/// Exits while a commit borrows. An exit handler then waits for that, or takes the memory away and lingers.
+[[noreturn]] void exit_with_a_loan(const std::string& name, bool waits) {
+  constexpr std::size_t bytes = std::size_t{64} << 20;
+  static auto* const pages = static_cast<std::uint64_t*>(
+      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  static const cairn::Commit* commit = nullptr;
+  std::generate_n(pages, bytes / 8, std::mt19937_64(1));
+  const auto take_away = [] {
+    mprotect(pages, bytes, PROT_NONE);
+    std::this_thread::sleep_for(1s);
+  };
+  std::atexit(waits ? +[] { commit->wait(); } : +take_away);
+  auto transaction =
+      cairn::Store::connect({.memory_bytes = 8 << 20}).run(name).begin(1, {0, waits ? 1U : 2U, "job"});
+  transaction.put_borrowed("key", pages, bytes);
+  commit = new cairn::Commit(transaction.commit_async());
+  std::exit(0);
+}
+
+/// Exits while a commit waits for an earlier version that is still open.
+[[noreturn]] void exit_with_an_open_version(const cairn::Run& run) {
+  static auto* const open = new cairn::Transaction(run.begin(0, {}, {.deadline = 1h}));
+  open->advance();
+  start_commit(run);
+  std::exit(0);
+}
+
 int act(const std::string& name, std::string_view what) {
   if (what == "fork") return fork_in_a_transaction(name);
   if (what == "fork-among-threads") return fork_among_threads(name);
+  if (what.starts_with("handler")) exit_with_a_loan(name, what == "handler-waits");
   const cairn_participant in_c{sizeof in_c, 0, what == "c-alone" ? 1U : 0U};
   if (what.starts_with("c")) return begin_in_c(name, what == "c" ? nullptr : &in_c);
   const cairn::Run run = cairn::Store::connect().run(name);
   if (what == "restart") run.restart();
-  if (what == "return" || what == "exit") start_commit(run);
+  if (what == "return" || what == "exit" || what == "quick") start_commit(run);
+  if (what == "open-version") exit_with_an_open_version(run);
+  if (what == "quick-9") start_commit(run, {0, 2, "job"}, 1h);
   if (what == "job-only") start_commit(run, {.job = "job"});
   if (what == "alone") start_commit(run, {0, 1});
   // The put must end before the deadline does, also on a slow machine.
@@ -129,6 +160,12 @@ int act(const std::string& name, std::string_view what) {
     transaction.put_borrowed("key", words.data(), words.size() * 8);
     transaction.commit_async();
   }
+  if (what == "quick-failure") {
+    auto transaction = run.begin(1);
+    for (int i = 0; i < 2; ++i) transaction.put("twice", name);
+    transaction.commit_async();
+  }
+  if (what.starts_with("quick")) std::quick_exit(what.ends_with("9") ? 9 : 0);
   if (what.ends_with("exit")) {
     static const cairn::Run* const kept = new cairn::Run(run);  // Reachable, and never destroyed.
     std::exit(kept->name().empty() ? 1 : 0);

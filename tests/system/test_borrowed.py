@@ -1,11 +1,11 @@
-"""Shards are sent straight from borrowed memory, which is the program's again once the commit has ended."""
+"""What is saved of borrowed memory is what was put. It is free again once the commit has ended."""
 
 import contextlib
 from collections.abc import Iterator
 
 import pytest
 from faults.cluster import Cluster, Command, wait_for
-from support import KiB, Start, file_sizes, members, newest, put, shard_files
+from support import NOT_FOUND, KiB, Start, file_sizes, members, newest, put, shard_files
 
 NODES = 9  # The last four are no members of the catalog, so it serves while they are paused.
 
@@ -44,10 +44,12 @@ def test_memory_may_be_freed_while_a_node_has_yet_to_take_its_shard(cluster: Clu
 
 
 @contextlib.contextmanager
-def three_shards_sent(cluster: Cluster, *orders: str) -> Iterator[Command]:
+def three_shards_sent(cluster: Cluster, *orders: str,
+                      staying: contextlib.ExitStack | None = None) -> Iterator[Command]:
     """Gives the orders when three members hold their shards of version 2. The other nodes stay paused.
 
     Until then the catalog has no majority, so no map shows the pause and the one segment is not placed anew.
+    The last three nodes stay paused for as long as `staying` does.
     """
     def await_shard(node: int) -> None:
         wait_for("its shard", lambda: sum(file_sizes(shard_files(cluster, node)).values()) > 256 * KiB)
@@ -60,7 +62,9 @@ def three_shards_sent(cluster: Cluster, *orders: str) -> Iterator[Command]:
     pair = [node for node in members(cluster) if node != coordinator][:2]
     with contextlib.ExitStack() as coordinator_paused:
         coordinator_paused.enter_context(cluster.paused(coordinator))
-        with cluster.paused(*set(range(NODES)) - {coordinator, *pair}):
+        if staying:
+            staying.enter_context(cluster.paused(*range(NODES - 3, NODES)))
+        with cluster.paused(*set(range(NODES - 3 if staying else NODES)) - {coordinator, *pair}):
             assert tell(probe, "start") == "done"
             for node in pair:
                 await_shard(node)
@@ -71,22 +75,29 @@ def three_shards_sent(cluster: Cluster, *orders: str) -> Iterator[Command]:
             yield probe
 
 
-def test_a_change_during_the_commit_is_named_and_saves_nothing(cluster: Cluster) -> None:
+def test_a_change_before_the_memory_is_read_is_named_and_saves_nothing(shared: Cluster, run: str) -> None:
+    probe = shared.spawn(run, program="borrow_probe")
+    assert "borrowed memory was changed" in tell(probe, "lend little", "change", "start", "wait")
+    shared.run("newest", run, code=NOT_FOUND)
+
+
+def test_a_change_while_shards_are_sent_is_not_saved(cluster: Cluster) -> None:
     with three_shards_sent(cluster, "change") as probe:
         pass
-    assert "borrowed memory was changed" in tell(probe, "wait")
-    assert newest(cluster, "r") == 1
+    assert tell(probe, "wait", "check") == "done"
 
 
 def test_changed_memory_is_not_placed_anew(cluster: Cluster) -> None:
-    with three_shards_sent(cluster, "change") as probe:
-        assert "borrowed memory was changed" in tell(probe, "wait")
-    assert newest(cluster, "r") == 1
+    with contextlib.ExitStack() as still_paused:
+        with three_shards_sent(cluster, "change", staying=still_paused) as probe:
+            pass
+        assert tell(probe, "wait", "check") == "done"
 
 
-def test_a_commit_whose_handles_are_gone_reads_no_more(cluster: Cluster) -> None:
+@pytest.mark.parametrize("way", ["drop", "throw"])
+def test_a_commit_whose_handles_are_gone_reads_no_more(cluster: Cluster, way: str) -> None:
     probe = connected_probe(cluster)
     with cluster.paused(*range(5, NODES)):
-        assert tell(probe, "start", "drop") == "done"
+        assert tell(probe, "start", way) == "done"
     assert "borrowed memory" in probe.finish(1).err
     assert newest(cluster, "r") == 1

@@ -69,7 +69,7 @@ def test_a_command_that_one_rank_starts_names_the_cause(shared: Cluster, run: st
         assert "_SIZE=2" in command.err and "--ranks 1" in command.err
 
 
-@pytest.mark.parametrize("case", ["return", "exit", "c"])
+@pytest.mark.parametrize("case", ["return", "exit", "c", "quick", "handler-waits", "open-version"])
 def test_the_end_of_a_program_waits_for_its_commit(shared: Cluster, run: str, case: str) -> None:
     assert shared.run(run, case, program="process_probe").err == ""
     assert keys(shared, run) == ["key"]
@@ -83,6 +83,14 @@ def test_a_failed_commit_that_nobody_waited_for_fails_the_program(shared: Cluste
     ended = shared.run(run, case, program="process_probe", code=code)
     assert ended.err.count("nobody waited for the commit of version 1") == 1 and cause in ended.err
     assert sorted(ended.text.split()) == ["iostream", "stdio"]
+    shared.run("newest", run, code=NOT_FOUND)
+
+
+@pytest.mark.parametrize("case, words, code", [
+    ("quick-failure", "twice", 1), ("quick-9", "has not succeeded", 9), ("handler-frees", "borrowed", 1)])
+def test_no_way_out_drops_a_commit_in_silence(shared: Cluster, run: str, case: str, words: str,
+                                              code: int) -> None:
+    assert words in shared.run(run, case, program="process_probe", code=code).err
     shared.run("newest", run, code=NOT_FOUND)
 
 

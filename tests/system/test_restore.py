@@ -5,6 +5,7 @@ import os
 import resource
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
@@ -73,6 +74,31 @@ def test_a_folder_with_files_is_never_replaced(shared: Cluster, run: str, tmp_pa
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
+def test_names_that_only_start_like_a_restores_are_the_users(shared: Cluster, run: str,
+                                                             tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {".cairn-restored-from": 1, ".cairn-extra-notes/a": 2,
+                                     "sub/.cairn-restored-20270109": 3})
+    cairn(shared, "save", run, 1, tree)
+    cairn(shared, "restore", run, 1, tmp_path / "copy")
+    assert describe(tmp_path / "copy") == describe(tree)
+    write(tree, {".cairn-restored-at": 1})
+    cairn(shared, "restore", run, 1, tree, code=REFUSED)
+    cairn(shared, "restore", run, 1, tree, "--extra", "keep")
+    assert (tree / ".cairn-restored-at").exists()
+
+
+def test_a_file_that_is_mapped_for_writing_is_not_replaced(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"the output": 10})
+    cairn(shared, "save", run, 1, tree)
+    script = ("import mmap, os, sys; memory = mmap.mmap(os.open(sys.argv[1], os.O_RDWR), 10);"
+              "os.closerange(3, 99); print(flush=True); sys.stdin.read()")
+    with subprocess.Popen([sys.executable, "-c", script, tree / "the output"], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE) as writer:
+        assert writer.stdout and writer.stdout.readline()
+        assert f"process {writer.pid} " in cairn(shared, "restore", run, 1, tree, code=REFUSED).err
+    cairn(shared, "restore", run, 1, tree)
+
+
 def test_a_program_does_not_come_to_run_as_its_restorer(shared: Cluster, run: str, tmp_path: Path) -> None:
     tree = write(tmp_path / "tree", {"program": 10})
     os.chown(tree / "program", 1234, 1234)

@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import socket
+import struct
 from collections.abc import Callable
 from pathlib import Path
 
@@ -251,6 +252,39 @@ def test_an_empty_folder_does_not_displace_data(shared: Cluster, run: str, tmp_p
     cairn(shared, "save", run, 4, full, "--exclude", "*", code=INVALID)
     assert shared.run("newest", run).text == "3\n"
     cairn(shared, "save", run, 4, empty, "--allow-empty")
+
+
+def test_an_empty_host_is_noticed_on_other_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:
+    folders = [write(tmp_path / str(host), {"state": 10}) for host in range(2)]
+    on_hosts(shared, [0, 0, 1, 1], lambda rank: ["save", run, 1, folders[rank // 2], "--per", "host"])
+    (folders[1] / "state").unlink()
+    ranks = on_hosts(shared, [0, 1], lambda rank: ["save", run, 2, folders[rank], "--per", "host"], None)
+    assert [rank.code for rank in ranks] == [ABORTED, INVALID]
+
+
+def test_a_pattern_has_one_meaning(shared: Cluster, run: str, tmp_path: Path,
+                                   monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+    write(tmp_path / "out", {"restart.h5": 1})
+    assert '"./*.h5"' in cairn(shared, "save", run, 1, "out", "--exclude", "out/*.h5", code=INVALID).err
+    write(tmp_path / "out", {"out/plot.h5": 1})
+    cairn(shared, "save", run, 2, "out", "--exclude", "out/*.h5")
+    assert [entry["key"] for entry in shared.json("ls", run, 2)] == ["restart.h5"]
+
+
+@pytest.mark.parametrize("count", [4096, MiB // 4])
+def test_two_changed_signs_are_no_match_for_the_base(shared: Cluster, run: str, tmp_path: Path,
+                                                     count: int) -> None:
+    """With these low halves, taken from its secret, XXH3 gives both files one digest."""
+    words = [0x3FF0 << 48] * count
+    words[0] |= 0x396CFEB8
+    words[8] |= 0x2C81017C
+    for version in 1, 2:
+        words[0] ^= 1 << 63
+        words[8] ^= 1 << 63
+        tree = write(tmp_path / "tree", {"field": struct.pack(f"<{count}Q", *words)})
+        cairn(shared, "save", run, version, tree, "--base", "restart")
+    check(shared, run, 2, tree)
 
 
 def test_spellings_of_exclude(shared: Cluster, run: str, tmp_path: Path) -> None:

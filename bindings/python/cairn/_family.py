@@ -5,6 +5,7 @@ import threading
 from typing import Protocol, TypeVar
 from weakref import WeakValueDictionary
 
+from . import _native
 from ._origin import Origin
 
 
@@ -38,6 +39,10 @@ class Family:
         self._commits[id(watcher)] = watcher
 
     def close(self) -> None:
+        # A commit may be waiting for a version that is still open.
+        for reference in self._handles.valuerefs():
+            if isinstance(handle := reference(), _native.Transaction) and not handle.committing():
+                handle.close()
         for watcher in self._commits.valuerefs():
             if (commit := watcher()) is not None:
                 commit.join()

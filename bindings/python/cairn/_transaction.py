@@ -15,7 +15,7 @@ from ._convert import check_storable
 from ._device import DeviceArray, any_on_device, locate
 from ._errors import Error, Invalid
 from ._family import Family
-from ._unawaited import guard_forked_worker
+from ._unawaited import WATCHER_NAME, guard_ways_out
 from ._values import Box, Key, Name, Values, WriteStats
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | Values
@@ -47,20 +47,20 @@ class Commit:
     def __init__(self, native: _native.Transaction, family: Family, name: str):
         self._family = family
         self._name = name
-        self._outcome: WriteStats | Error | None = None
+        self._outcome: WriteStats | Exception | None = None
         self._seen = threading.Lock()  # Is taken once, by the first to hear the outcome.
         self._ended = threading.Event()
-        # Python joins such a thread at exit, in multiprocessing's workers too, where atexit does not run.
-        thread = threading.Thread(target=self._watch, args=(native,), name="cairn-commit", daemon=False)
+        guard_ways_out()
+        # The exit joins it, but only after it has aborted the open transactions that the commit may wait for.
+        thread = threading.Thread(target=self._watch, args=(native,), name=WATCHER_NAME, daemon=True)
         thread.start()
         family.adopt_commit(thread)
 
     def _watch(self, native: _native.Transaction) -> None:
         try:
             self._outcome = WriteStats(**native.wait(True))
-        except Error as error:
+        except Exception as error:
             self._outcome = error.with_traceback(None)
-            guard_forked_worker()
         finally:
             self._ended.set()
 
@@ -74,22 +74,22 @@ class Commit:
         """Returns when the version is committed, or raises Aborted, BufferFull or OutcomeUnknown."""
         self._hear()
         assert self._outcome is not None
-        if isinstance(self._outcome, Error):
+        if isinstance(self._outcome, Exception):
             raise self._outcome
         return self._outcome
 
     def failure(self) -> str | None:
         """Waits too, but returns the error's message in place of raising. None if the version is saved."""
         self._hear()
-        return str(self._outcome) if isinstance(self._outcome, Error) else None
+        return str(self._outcome) if isinstance(self._outcome, Exception) else None
 
     def _hear(self) -> None:
         self.ready(None)
-        if self._seen.acquire(blocking=False) and isinstance(self._outcome, Error):
+        if self._seen.acquire(blocking=False) and isinstance(self._outcome, Exception):
             _native.count_unawaited_failure(-1)
 
     def __del__(self) -> None:
-        if isinstance(self._outcome, Error) and not self._seen.locked() and not self._family.forked:
+        if isinstance(self._outcome, Exception) and not self._seen.locked() and not self._family.forked:
             warnings.warn(f"nobody waited for the commit of {self._name}, which failed: {self._outcome}",
                           RuntimeWarning)
 

@@ -83,6 +83,8 @@ class Writing {
 
   const VersionId id;
 
+  bool committing() const { return committing_; }
+
   void close() {
     commit_.reset();
     transaction_.close();
@@ -233,6 +235,7 @@ py::object wrap(Transaction transaction) {
 void define_transaction(py::module_& module) {
   define_class<Writing>(module, "Transaction")
       .def("id", [](const Writing& self) { return self.id; })
+      .def("committing", &Writing::committing)
       .def("put", &Writing::put)
       .def("put_many", &Writing::put_many)
       .def("put_stream", &Writing::put_stream)

@@ -26,6 +26,12 @@ Type View::type() const {
   const auto among = [&](std::string_view codes) {
     return code.size() == 1 && codes.find(code) != codes.npos;
   };
+  if (hides_records()) {
+    fail(Errc::invalid,
+         "the elements are packed records or unions of {} bytes, whose fields the buffer does not name; "
+         "put numpy.frombuffer of it with a dtype, each field by itself, or bytes",
+         buffer_.itemsize);
+  }
   const int width = std::countr_zero(static_cast<std::size_t>(buffer_.itemsize));
   if (among("c") || PyBytes_Check(buffer_.obj) || PyByteArray_Check(buffer_.obj)) return Type::bytes;
   if (among("?")) return Type::boolean;
@@ -47,11 +53,14 @@ Type View::type() const {
 
 Type View::wide_type() const {
   const bool record = std::string_view(buffer_.format).find_first_of("{s") != std::string_view::npos;
-  if (buffer_.itemsize == 1 || record) return Type::bytes;
+  if (buffer_.itemsize == 1 || record || hides_records()) return Type::bytes;
   return type();
 }
 
 bool View::holds_records() const { return std::string_view(buffer_.format).starts_with("T{"); }
+
+// That is how ctypes gives what it has no format for.
+bool View::hides_records() const { return std::string_view(buffer_.format) == "B" && buffer_.itemsize != 1; }
 
 std::string View::fields() const {
   if (!holds_records()) return {};

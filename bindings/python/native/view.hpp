@@ -38,6 +38,7 @@ class View {
 
  private:
   bool holds_records() const;
+  bool hides_records() const;
 
   Py_buffer buffer_{};
 };

@@ -41,7 +41,10 @@ std::optional<std::string> Commit::failure() const {
   return outcome.ok() ? std::nullopt : std::optional(std::move(outcome.message));
 }
 
-bool Commit::ready(Millis limit) const { return usable(writer_).ready(limit); }
+bool Commit::ready(Millis limit) const {
+  usable(writer_).resume_loans();
+  return writer_->ready(limit);
+}
 
 Transaction& Transaction::operator=(Transaction&& other) noexcept {
   const Transaction replaced(std::exchange(writer_, std::move(other.writer_)));

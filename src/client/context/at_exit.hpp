@@ -7,6 +7,17 @@
 namespace cairn::client {
 
 void finish_commits_at_exit(std::weak_ptr<Context> context);
+/// Has the exit call Writer::suspend_loans before all the handlers and destructors that it has so far.
+void suspend_loans_at_exit();
+/// For a process that ends. Asks for the abort of each transaction that has not begun its commit, as a later
+/// version would wait for it.
+void abort_open_transactions();
+
+/// Counts a commit that has not succeeded, and whose outcome nobody has asked for; -1 takes that back.
+void count_unsettled_commit(int change);
+/// For a process that ends without waiting. Tells standard error if a checkpoint may be missing. Safe in a
+/// signal handler.
+void tell_unsaved_commits();
 
 /// Counts a failed commit that nobody has waited for; -1 takes that back. While any is counted, a program
 /// that would exit with status 0 exits with 1.

@@ -18,7 +18,7 @@ constexpr std::uint32_t most_failures = 3;
 // Dead nodes' slots pass on within this time. A segment that lacks only their two shards just sends those.
 constexpr Millis stand_in_grace = 2s;
 
-Status changed_memory() { return {Errc::invalid, "borrowed memory was changed before the commit had ended"}; }
+Status changed_memory() { return {Errc::invalid, "something has overwritten the library's memory"}; }
 
 }  // namespace
 

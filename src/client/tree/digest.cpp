@@ -7,6 +7,9 @@
 #include <boost/algorithm/hex.hpp>
 
 #include <array>
+#include <cstring>
+
+#include "base/fork.hpp"
 
 namespace cairn::files {
 namespace {
@@ -17,7 +20,37 @@ std::string canonical(XXH128_hash_t hash) {
   return {std::begin(bytes.digest), std::end(bytes.digest)};
 }
 
+std::string text_of_number(const Uint128& number) {
+  return {reinterpret_cast<const char*>(&number), sizeof number};
+}
+
+Uint128 key_in(std::string_view value) {
+  Uint128 key{};
+  std::memcpy(&key, value.data(), sizeof key);
+  return key;
+}
+
+/// One for all files, so that their list compresses.
+struct ContentKey {
+  std::string text = text_of_number(random_u128());
+};
+
 }  // namespace
+
+ContentDigest::ContentDigest(std::string_view earlier)
+    : value_(earlier.size() == 2 * sizeof(Uint128) ? earlier.substr(0, sizeof(Uint128))
+                                                   : per_process<ContentKey>().text),
+      digest_(key_in(value_)) {}
+
+ContentDigest& ContentDigest::add(ByteView bytes) {
+  digest_.add(bytes);
+  return *this;
+}
+
+const std::string& ContentDigest::value() {
+  if (value_.size() == sizeof(Uint128)) value_ += text_of_number(digest_.finish());
+  return value_;
+}
 
 struct Digest::State {
   XXH3_state_t hash;

@@ -3,11 +3,27 @@
 #include <memory>
 #include <string>
 
-#include "base/buffer.hpp"
+#include "base/keyed_digest.hpp"
 
 namespace cairn::files {
 
-/// XXH3 with 128 bits: it tells changed bytes from unchanged ones at the speed of memory.
+/// Tells whether a file's bytes have changed. Its value has 32 bytes: a random key, and the digest under
+/// that.
+class ContentDigest {
+ public:
+  /// Values can be compared only if they share their key, so it takes that of `earlier`, if that has one.
+  explicit ContentDigest(std::string_view earlier = {});
+
+  ContentDigest& add(ByteView bytes);
+  /// Nothing may be added after this.
+  const std::string& value();
+
+ private:
+  std::string value_;
+  KeyedDigest digest_;
+};
+
+/// XXH3 with 128 bits. It is for names and records: numbers that differ in two signs can collide.
 class Digest {
  public:
   Digest();

@@ -207,7 +207,7 @@ void put_page(const PutBlock& put, const Entry& file, std::uint64_t piece, std::
 
 Entry put_file(const PutBlock& put, std::string path, const Properties& properties, ByteView bytes) {
   Entry entry{.path = std::move(path), .properties = properties, .size = bytes.size()};
-  entry.digests.emplace(0, digest_of(bytes));
+  entry.digests.emplace(0, ContentDigest().add(bytes).value());
   put(entry.key_of(0), bytes);
   return entry;
 }

@@ -36,10 +36,9 @@ bool shares_frame(const Piece& piece) {
 
 }  // namespace
 
-Packer::Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> reading)
+Packer::Packer(Context& context, SegmentWriter& segments)
     : context_(context),
       segments_(segments),
-      reading_(std::move(reading)),
       encoders_(context.crew.size()),
       scratch_(Buffer::allocate(context.crew.helping() * limits::frame_bytes)),
       cutter_(context.related_bytes),
@@ -326,7 +325,7 @@ void Packer::store(const Waiting& frame) {
       frame.in_group || frame.of_found_array) {
     segment_->add_copy(frame.body);
   } else {
-    segment_->add_raw(frame.raw.holding(reading_));
+    segment_->add_raw(frame.raw);
   }
   if (frame.in_group) {
     group_->parts.push_back({*frame.in_group, number, 0, frame.body.raw_bytes});

@@ -32,14 +32,15 @@ struct Piece {
   /// Where in a log's block a new kind of data is likely to start, in rising order.
   std::vector<std::uint32_t> bounds;
   std::size_t part = 0;  ///< The packer's number, if it starts a part of a log and no block.
+  /// Set if the bytes are a whole block in the program's memory: its digest at the put. See Loans.
+  std::optional<Uint128> lent;
 
   std::size_t size() const { return codec ? raw_bytes : bytes.size(); }
 };
 
 class Packer {
  public:
-  /// Whatever refers to a piece's bytes, here or on its way to a node, holds `reading`.
-  Packer(Context& context, SegmentWriter& segments, std::shared_ptr<void> reading);
+  Packer(Context& context, SegmentWriter& segments);
 
   /// While the application computes, `in_background` spares its cores, unless the user has fixed the effort.
   void add(std::span<const Piece> pieces, bool in_background = false);
@@ -130,7 +131,6 @@ class Packer {
 
   Context& context_;
   SegmentWriter& segments_;
-  const std::shared_ptr<void> reading_;
   std::vector<format::FrameEncoder> encoders_;  ///< One for each member of the crew.
   const Buffer scratch_;
   KeyList keys_;

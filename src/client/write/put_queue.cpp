@@ -183,9 +183,11 @@ void PutQueue::copy_cells(Piece piece, const CellMap& cells) {
   }
 }
 
-void PutQueue::borrow(std::string_view key, ByteView bytes, const Layout& layout) {
+void PutQueue::borrow(Piece piece, ByteView bytes, const Uint128& digest) {
   check_stop(stop_);
-  add({std::string(key), layout, Buffer::borrow(bytes), true}, true);
+  piece.bytes = Buffer::borrow(bytes);
+  piece.lent = digest;
+  add(std::move(piece));
 }
 
 std::uint64_t PutQueue::stream(Piece piece, const Source& source) {
@@ -241,8 +243,8 @@ void PutQueue::charge(std::size_t bytes) {
   charged_ += bytes;
 }
 
-void PutQueue::add(Piece&& piece, bool borrowed) {
-  if (!borrowed && !piece.bytes.empty()) open_.copies.push_back(open_.pieces.size());
+void PutQueue::add(Piece&& piece) {
+  if (!piece.lent && !piece.bytes.empty()) open_.copies.push_back(open_.pieces.size());
   open_bytes_ += piece.bytes.size();
   // A batch that has a few is likely to fill.
   if (open_.pieces.size() == batch_pieces / 16) open_.pieces.reserve(batch_pieces);

@@ -24,7 +24,8 @@ class PutQueue {
   void copy_logged(std::string_view key, ByteView bytes, std::vector<std::uint32_t> bounds);
   /// `piece` starts a block or box, and `cells` is all of that.
   void copy_cells(Piece piece, const CellMap& cells);
-  void borrow(std::string_view key, ByteView bytes, const Layout& layout);
+  /// `piece` starts a block, and `bytes` is all of that.
+  void borrow(Piece piece, ByteView bytes, const Uint128& digest);
   /// Returns the block's size.
   std::uint64_t stream(Piece piece, const Source& source);
   /// No more will be put.
@@ -50,7 +51,7 @@ class PutQueue {
   Buffer room(std::size_t bytes);
   /// Counts that much memory as the open batch's, or as a new one's.
   void charge(std::size_t bytes);
-  void add(Piece&& piece, bool borrowed = false);
+  void add(Piece&& piece);
   void hand_over();
 
   Context& context_;

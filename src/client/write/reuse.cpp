@@ -1,8 +1,5 @@
 #include "client/write/reuse.hpp"
 
-#include <openssl/evp.h>
-
-#include "base/keys.hpp"
 #include "client/segments/key_chunks.hpp"
 
 namespace cairn::client {
@@ -10,41 +7,11 @@ namespace cairn::client {
 Reuse::Reuse(SentBlocks& sent, SentBlocks::Rank rank, TxnId txn, TxnId lender)
     : sent_(sent),
       rank_(std::move(rank)),
-      gmac_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free),
       own_{txn},
       lent_(sent.find(rank_, lender)),
-      taken_(lent_ ? lent_->digests.size() : 0) {
-  const auto* key = reinterpret_cast<const unsigned char*>(&sent.digest_key);
-  check_openssl(gmac_ && EVP_EncryptInit_ex(gmac_.get(), EVP_aes_128_gcm(), nullptr, key, nullptr) == 1,
-                "cannot set up digests");
-}
+      taken_(lent_ ? lent_->digests.size() : 0) {}
 
-// GMAC under a key that never leaves the process. Any two blocks of n bytes collide for at most n / 16 of the
-// 2^128 keys, however alike they are.
-Uint128 Reuse::digest_of(const Piece& start, const Bytes& next) {
-  constexpr std::array<unsigned char, 12> nonce{};
-  EVP_CIPHER_CTX* const gmac = gmac_.get();
-  bool ok = EVP_EncryptInit_ex(gmac, nullptr, nullptr, nullptr, nonce.data()) == 1;
-  int unused = 0;
-  const auto add = [&](ByteView bytes) {
-    ok &= EVP_EncryptUpdate(gmac, nullptr, &unused, reinterpret_cast<const unsigned char*>(bytes.data()),
-                            static_cast<int>(bytes.size())) == 1;
-  };
-  std::string head;
-  serial::put(head, start.box);
-  serial::put(head, start.key);
-  serial::put(head, start.layout);
-  add(bytes_of(head));
-  for (ByteView bytes = next(); !bytes.empty(); bytes = next()) add(bytes);
-  Uint128 digest{};
-  check_openssl(ok && EVP_EncryptFinal_ex(gmac, nullptr, &unused) == 1 &&
-                    EVP_CIPHER_CTX_ctrl(gmac, EVP_CTRL_GCM_GET_TAG, sizeof digest, &digest) == 1,
-                "cannot compute a digest");
-  return digest;
-}
-
-bool Reuse::refers_to(const Piece& start, const Bytes& next) {
-  const Uint128 digest = own_.digests.emplace_back(digest_of(start, next));
+bool Reuse::refers_to(const Piece& start, const Uint128& digest) {
   if (!lent_) return false;
   const auto same = std::ranges::lower_bound(lent_->digests, digest);
   if (same == lent_->digests.end() || *same != digest) return false;
@@ -55,6 +22,7 @@ bool Reuse::refers_to(const Piece& start, const Bytes& next) {
   kept_.push_back(start.box ? start.key : format::block_key(start.key));
   if (!start.box) kept_.push_back(format::extent_key(start.key, 0));
   ++blocks_;
+  note_put(digest);
   return true;
 }
 

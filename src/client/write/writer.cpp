@@ -148,13 +148,13 @@ void Writer::put(std::string_view key, ByteView bytes, const Layout& layout, boo
   check_open();
   check_no_stream();
   PutQueue::check(key, layout, bytes.size());
-  if (device_)
-    return add_cells(key, {std::string(key), layout}, SpreadCells::flat(bytes.data(), bytes.size()));
-  if (borrow) borrows_ = true;
+  if (device_ || (!bytes.empty() && (borrow || reuse_))) {
+    return add_cells(key, {std::string(key), layout}, SpreadCells::flat(bytes.data(), bytes.size()),
+                     borrow && !device_);
+  }
   try {
     await_host_turn(bytes.size());
-    if (!reuse_ || !reused({std::string(key), layout}, SpreadCells::flat(bytes.data(), bytes.size())))
-      borrow ? intake_.borrow(key, bytes, layout) : intake_.copy(key, bytes, layout);
+    intake_.copy(key, bytes, layout);
   } catch (...) {
     fail_put(key);
   }
@@ -194,40 +194,70 @@ void Writer::put_cells(std::string_view key, const Point& count, const Source& c
   add_cells(key, {std::string(key), layout}, spread);
 }
 
-void Writer::add_cells(std::string_view name, Piece piece, const SpreadCells& cells) {
+void Writer::add_cells(std::string_view name, Piece piece, const SpreadCells& cells, bool borrow) {
   try {
     await_host_turn(cells.bytes());
-    if (reuse_ && reused(piece, cells)) return count_put(cells.bytes());
-    if (device_) return void(stream(std::move(piece), cells.source(device_)));
-    intake_.copy_cells(std::move(piece), cells.map());
+    if ((borrow || reuse_) && !cells.region.empty()) {
+      add_digested(std::move(piece), cells, borrow);
+    } else if (device_) {
+      return void(stream(std::move(piece), cells.source(device_)));
+    } else {
+      intake_.copy_cells(std::move(piece), cells.map());
+    }
   } catch (...) {
     fail_put(name);
   }
   count_put(cells.bytes());
 }
 
-bool Writer::reused(const Piece& start, const SpreadCells& cells) {
-  if (cells.region.empty()) return false;
+void Writer::add_digested(Piece piece, const SpreadCells& cells, bool borrow) {
   const RaisedFlag streaming(streaming_);
-  const CellMap map = cells.map();
-  const bool in_place = !device_ && map.dense();
-  const PutQueue::Source source = device_ ? cells.source(device_) : nullptr;
+  if (borrow && !borrows_.exchange(true)) suspend_loans_at_exit();
+  if (borrow || (reuse_ && reuse_->has_lender())) {
+    const Uint128 digest = digest_of(piece, cells);
+    if (reuse_ && reuse_->refers_to(piece, digest)) {
+      const std::lock_guard lock(mutex_);
+      stats_.reused_bytes += cells.bytes();
+      return;
+    }
+    if (borrow) {
+      if (reuse_) reuse_->note_put(digest);
+      return intake_.borrow(std::move(piece), {cells.data, cells.bytes()}, digest);
+    }
+  }
+  // The program's memory may have changed since, so later versions go by the digest of the copy.
+  KeyedDigest& copied = digest_.start(piece);
+  intake_.stream(std::move(piece), [&, source = source_of(cells)](void* into, std::size_t capacity) {
+    const std::size_t got = source(into, capacity);
+    copied.add({static_cast<const std::byte*>(into), got});
+    ++gauge_->progress;
+    return got;
+  });
+  reuse_.value().note_put(copied.finish());
+}
+
+PutQueue::Source Writer::source_of(const SpreadCells& cells) const {
+  if (device_) return cells.source(device_);
+  return [map = cells.map(), done = std::uint64_t{0}](void* into, std::size_t capacity) mutable {
+    const std::size_t size = std::min<std::uint64_t>(capacity, map.end() - done);
+    if (size > 0) map.gather(std::exchange(done, done + size), {static_cast<std::byte*>(into), size});
+    return size;
+  };
+}
+
+Uint128 Writer::digest_of(const Piece& start, const SpreadCells& cells) {
+  const bool in_place = !device_ && cells.map().dense();
+  const PutQueue::Source source = in_place ? nullptr : source_of(cells);
   const Buffer part = in_place ? Buffer() : Buffer::allocate(limits::frame_bytes);
-  std::uint64_t done = 0;
-  const auto next = [&]() -> ByteView {
+  KeyedDigest& digest = digest_.start(start);
+  for (std::size_t done = 0, size = 0, total = cells.bytes(); done < total; done += size) {
     check_stop(stop_.get_token());
     ++gauge_->progress;
-    if (source) return part.span().first(source(part.data(), part.size()));
-    const std::uint64_t size = std::min<std::uint64_t>(limits::frame_bytes, map.end() - done);
-    const std::uint64_t at = std::exchange(done, done + size);
-    if (in_place || size == 0) return {map.memory() + (in_place ? at : 0), size};
-    map.gather(at, part.span().first(size));
-    return part.span().first(size);
-  };
-  if (!reuse_->refers_to(start, std::ref(next))) return false;
-  const std::lock_guard lock(mutex_);
-  stats_.reused_bytes += map.end();
-  return true;
+    size = in_place ? std::min<std::size_t>(limits::frame_bytes, total - done)
+                    : source(part.data(), part.size());
+    digest.add({in_place ? cells.data + done : part.data(), size});
+  }
+  return digest.finish();
 }
 
 DeviceCopy Writer::set_device(DeviceCopy copy) {
@@ -309,6 +339,10 @@ void Writer::commit(bool in_background) {
   if (committing_) return;
   in_background_ = in_background;
   committing_ = true;
+  count_unsettled_commit(1);
+  unsettled_ = true;
+  // Some of what it borrows may be younger than the first loan, and so be destroyed sooner.
+  if (borrows_ && in_background) suspend_loans_at_exit();
   context_.habit.note(in_background);
   if (in_background) report_waits();
   intake_.close();
@@ -346,13 +380,17 @@ bool Writer::sent(Millis limit) const {
   return sent_ || outcome_;
 }
 
-Status Writer::abort(std::string_view reason) {
+void Writer::request_abort(std::string_view reason) {
   {
     const std::lock_guard lock(mutex_);
     if (!stop_.stop_requested())
       abort_ = {Errc::aborted, std::string(reason.substr(0, limits::reason_bytes))};
   }
   stop_.request_stop();
+}
+
+Status Writer::abort(std::string_view reason) {
+  request_abort(reason);
   return outcome();
 }
 
@@ -365,8 +403,14 @@ bool Writer::ready(Millis limit) const {
   });
 }
 
+void Writer::note_settled() const {
+  if (unsettled_.exchange(false)) count_unsettled_commit(-1);
+}
+
 Status Writer::outcome() const {
   awaited_ = true;
+  note_settled();
+  resume_loans();
   ready(Millis::max());
   const std::lock_guard lock(mutex_);
   return *outcome_;
@@ -382,14 +426,23 @@ bool Writer::unawaited() const {
   return committing_ && !awaited_ && !(outcome_ && outcome_->ok());
 }
 
+void Writer::suspend_loans() {
+  if (!borrows_) return;
+  loans_.suspend();
+  if (awaited_) resume_loans();
+}
+
+void Writer::end_loans() {
+  if (!borrows_) return;
+  request_abort("its handles or its program ended while the commit was reading borrowed memory");
+  loans_.suspend();
+}
+
 void Writer::finish_unawaited() {
+  end_loans();
   if (unawaited()) {
     const InterruptScope never(nullptr);
-    // The program may have freed what it lent.
-    const Status ending =
-        borrows_ ? abort("its handles or its program ended while the commit was reading borrowed memory")
-                 : outcome();
-    if (!ending.ok()) {
+    if (const Status ending = outcome(); !ending.ok()) {
       std::fprintf(stderr, "cairn: nobody waited for the commit of %s, which failed: %s\n", name_.c_str(),
                    ending.message.c_str());
       count_unawaited_failure();
@@ -402,11 +455,7 @@ void Writer::finish_unawaited() {
 
 void Writer::run() {
   Status trouble;
-  std::promise<void> unread;
-  const std::future<void> nothing_is_read = unread.get_future();
   {
-    // Dropping the promise makes the future ready.
-    const auto reading = std::make_shared<std::promise<void>>(std::move(unread));
     SegmentWriter segments(context_.session.links, context_.segment_memory,
                            {txn_,
                             me_.rank,
@@ -420,7 +469,7 @@ void Writer::run() {
                             me_.ranks,
                             me_.ranks >= commit::timing::hurried_ranks});
     try {
-      write(segments, reading);
+      write(segments);
     } catch (...) {
       trouble = stop_.stop_requested() ? segments.close() : current_failure();
     }
@@ -431,18 +480,17 @@ void Writer::run() {
   Status outcome = conclude(std::move(trouble));
   seat_.reset();
   if (reuse_ && committing_) reuse_->end(outcome.ok());
-  // The outcome frees the program to reuse what it lent, and a connection may still be letting go of that.
-  if (borrows_) nothing_is_read.wait();
+  if (outcome.ok()) note_settled();
   const std::lock_guard lock(mutex_);
   outcome_ = std::move(outcome);
   ended_.notify_all();
 }
 
-void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
+void Writer::write(SegmentWriter& segments) {
   // The keys come last. A packet that is lost while connecting takes a second, which all ranks would wait
   // for.
   context_.session.links.channel(seat_->standing().home, Lane::bulk_write)->open();
-  Packer packer(context_, segments, std::move(reading));
+  Packer packer(context_, segments);
   bool repacks = false;
   while (auto batch = intake_.take()) {
     // The puts guessed wrong: the caller waits, and the links leave time for a better codec.
@@ -450,12 +498,14 @@ void Writer::write(SegmentWriter& segments, std::shared_ptr<void> reading) {
                context_.effort_budget.effort() == format::Effort::best;
     // A full buffer would cost the solver more than the best codec does.
     if (drain_lags_ && in_background_) repacks |= packer.spare_the_drain();
-    if (repacks) {
-      for (Piece& piece : batch->pieces) packer.add(std::array{unpacked(std::move(piece))});
-    } else {
-      packer.add(batch->pieces, in_background_);
-    }
-    ++gauge_->progress;
+    loans_.pass_on(batch->pieces, [&](std::span<Piece> pieces) {
+      if (repacks) {
+        for (Piece& piece : pieces) packer.add(std::array{unpacked(std::move(piece))});
+      } else {
+        packer.add(pieces, in_background_);
+      }
+      ++gauge_->progress;
+    });
   }
   KeyList& list = packer.finish();
   if (options_.base) {

@@ -5,6 +5,7 @@
 #include "client/context/context.hpp"
 #include "client/context/host_turn.hpp"
 #include "client/write/base_index.hpp"
+#include "client/write/loans.hpp"
 #include "client/write/put_queue.hpp"
 #include "client/write/reuse.hpp"
 
@@ -37,6 +38,7 @@ class Writer {
   /// Only the first call counts.
   void commit(bool in_background);
   bool committing() const { return committing_; }
+  void request_abort(std::string_view reason);
   /// Asks for an abort, and returns the outcome, which is a success if the commit won.
   Status abort(std::string_view reason);
 
@@ -45,6 +47,11 @@ class Writer {
   WriteStats stats() const;
 
   bool borrows() const { return borrows_; }
+  /// The program's exit may free what it has lent. That is read no more, unless the program waits for it.
+  void suspend_loans();
+  void resume_loans() const { loans_.resume(); }
+  /// Asks for an abort if it borrows, and returns once that memory is read no more.
+  void end_loans();
   /// Whether a commit has been started whose failure, if it comes or came to that, nobody has asked for.
   bool unawaited() const;
   /// For when nobody can wait any more. Lets such a commit end, and tells standard error if it fails.
@@ -73,17 +80,21 @@ class Writer {
   [[noreturn]] void fail_put(std::string_view key);
 
   /// `name` is the key or the array.
-  void add_cells(std::string_view name, Piece piece, const SpreadCells& cells);
+  void add_cells(std::string_view name, Piece piece, const SpreadCells& cells, bool borrow = false);
   std::uint64_t stream(Piece piece, const PutQueue::Source& source);
-  /// Whether the block has been put by reference to the lender's.
-  bool reused(const Piece& start, const SpreadCells& cells);
+  /// For a block that is borrowed, or may be reused.
+  void add_digested(Piece piece, const SpreadCells& cells, bool borrow);
+  PutQueue::Source source_of(const SpreadCells& cells) const;
+  Uint128 digest_of(const Piece& start, const SpreadCells& cells);
+  /// The commit has succeeded, or its outcome has been asked for.
+  void note_settled() const;
   void count_put(std::uint64_t bytes);
   /// Before a put of that many bytes.
   void await_host_turn(std::uint64_t bytes);
   void end_host_turn();
 
   void run();
-  void write(SegmentWriter& segments, std::shared_ptr<void> reading);
+  void write(SegmentWriter& segments);
   void await_room(std::uint64_t wanted, std::uint64_t stored);
   /// Returns the `sent_at` for hand_in: Standing::moves as of the home that it has sent the keys to.
   std::optional<std::uint64_t> hand_in_early(const SortedKeys& keys, const commit::Receipt& receipt);
@@ -108,6 +119,8 @@ class Writer {
   const bool spools_;
   Clock::duration turn_wait_{0};
   PutQueue intake_;
+  BlockDigest digest_{context_};
+  mutable Loans loans_{context_, stop_.get_token()};
   std::optional<BaseIndex> base_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::optional<Reuse> reuse_;
@@ -115,6 +128,7 @@ class Writer {
   std::atomic<bool> in_background_;  ///< A guess, until commit is called.
   std::atomic<bool> borrows_ = false;
   mutable std::atomic<bool> awaited_ = false;
+  mutable std::atomic<bool> unsettled_ = false;
   DeviceCopy device_;
   bool streaming_ = false;
   bool asked_host_turn_ = false;

@@ -82,6 +82,18 @@ TEST_F(Reuse, NothingOfAnAbortedOrUnfinishedVersionIsReferredTo) {
   EXPECT_EQ(save(5, {{"b", {1}}}).reused_bytes, 0);
 }
 
+TEST_F(Reuse, LaterVersionsGoByTheBytesThatWereStored) {
+  save(1, {{"a", {1}}});
+  std::uint64_t changing = 2;
+  auto tx = run.begin(2, {}, {.reuse = 9});
+  tx.set_device(
+      [&](void* to, const void*, std::size_t, auto) { *static_cast<std::uint64_t*>(to) = changing++; });
+  tx.put("a", &changing, sizeof changing);
+  tx.commit();
+  save(3, {{"a", {2}}});
+  EXPECT_EQ(read_words(run.open(3), "a"), Words{2});
+}
+
 TEST_F(Reuse, BoxesStridesAndDevicesCountByTheirCellsTypeAndShape) {
   auto* const device = reinterpret_cast<std::uint64_t*>(device_allocate());
   auto* const host = static_cast<std::uint64_t*>(device_inside(device));
