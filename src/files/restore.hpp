@@ -24,7 +24,8 @@ struct RestoreRequest {
 struct RestorePlan {
   /// Changes no file. Throws Invalid if the keys cannot be files, the version has arrays, or a mount point is
   /// in the way. Throws Refused for names that the version lacks, and for files that are being written.
-  RestorePlan(Version chosen, const RestoreRequest& request);
+  /// The folder is not checked again for a version with the same names as one that was just `checked`.
+  RestorePlan(Version chosen, const RestoreRequest& request, const RestorePlan* checked = nullptr);
   RestorePlan(RestorePlan&&) = default;
   RestorePlan& operator=(RestorePlan&&) = default;
 

@@ -44,7 +44,7 @@ def add_a_written_file_and_a_fork(cluster: Cluster) -> None:
 def add_a_quota_and_a_name_used_again(cluster: Cluster) -> None:
     cluster.run("quota", "again", "--buffer", "100MiB", "--archive", "1GiB")
     cluster.run("put", "again", 5, f"old={cluster.dir / 'written'}")
-    cluster.run("rm", "again", "--yes")
+    cluster.run("rm", "again", "--all", "--yes")
     cluster.run("put", "again", 1, f"new={cluster.dir / 'written'}")
     cluster.run("persist", "again", 1)
 

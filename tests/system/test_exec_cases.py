@@ -206,7 +206,7 @@ def test_ranks_that_do_not_share_their_folder_are_refused(site: Site) -> None:
 
 def test_a_restart_point_that_has_changed_is_refused(site: Site) -> None:
     site.exec(1, BY_MARKER, *CASES, "one_checkpoint")
-    script = f'"$0" put {site.run} 2 chk=done --ranks 1 --allow-empty && exec "$@"'
+    script = f'"$0" put {site.run} 2 chk=done --step 2 --ranks 1 --allow-empty && exec "$@"'
     output = site.exec(1, [*BY_MARKER, "--restart", "{name}"], "sh", "-c", script, BIN / "cairn", *CASES,
                        "one_checkpoint", succeeds=False)
     assert "has changed since the program was given its arguments" in output

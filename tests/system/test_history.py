@@ -208,12 +208,15 @@ def test_going_back_takes_marks_or_a_flag(shared: Cluster, run: str, tmp_path: P
     assert steps(shared, run) == [100, 200, 300, 400, 400, 200, 300]
 
 
-def test_saves_with_an_id_or_no_step_are_not_judged(shared: Cluster, run: str, tmp_path: Path) -> None:
+def test_a_fresh_start_with_an_id_or_no_step_is_stopped(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
-    job = BatchJob(shared, run, tmp_path, 102, tasks=0)
-    job.call("put", run, "next", block(shared, "notes", b"no step"))
-    BatchJob(shared, run, tmp_path, 0).refused(50)
-    BatchJob(shared, run, tmp_path, 103, tasks=0).call("put", run, 9, block(shared, "a", b"a"), "--step", 5)
+    for number, words in (102, ("next",)), (103, (9, "--step", 5)):
+        job = BatchJob(shared, run, tmp_path, number, tasks=0)
+        put = "put", run, *words, block(shared, "notes", b"notes")
+        assert "second history" in job.call(*put, code=REFUSED)
+        job.call(*put, "--history", "trust")
+        BatchJob(shared, run, tmp_path, 0).refused(50)
+    assert not any(entry["abandoned"] for entry in shared.json("ls", run))
 
 
 def test_the_history_outlives_the_coordinator_and_the_catalog(start: Start, tmp_path: Path) -> None:

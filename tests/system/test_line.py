@@ -82,7 +82,7 @@ def test_an_unfit_fresh_start_leaves_no_restart_point(shared: Cluster, run: str,
 
 def test_plain_puts_abandon_nothing(shared: Cluster, run: str) -> None:
     for version in (1, 5):
-        shared.run("put", run, version, block(shared, "key", b"x"), "--step", 10 - version)
+        shared.run("put", run, version, block(shared, "key", b"x"), "--step", 10 - version, "--job", "j")
     shared.run("mark", run, 5, "unfit")
     shared.run("put", run, "next", "--base", 1)
     assert line(shared, run) == {1: (None, False), 5: (1, False), 6: (5, False)}

@@ -30,7 +30,7 @@ def test_a_save_does_not_inherit_from_a_base_that_it_has_not_compared(shared: Cl
                    env=preloading("stop_at_read") | {"STOP_AT_FILE": ""})
     try:
         wait_for("the scan", lambda: is_stopped(saving.process.pid))
-        shared.run("rm", run, "--yes")
+        shared.run("rm", run, "--all", "--yes")
         shared.run("save", run, 1, folder_of(tmp_path / "other", b"2"))
     finally:
         saving.process.send_signal(signal.SIGCONT)
@@ -47,7 +47,7 @@ def test_ranks_with_an_archive_alone_do_not_mix_two_runs(start: Start, tmp_path:
     cluster.down()
     earlier = shutil.copytree(archive, tmp_path / "earlier")
     cluster.up()
-    cluster.run("rm", "r", "--yes")
+    cluster.run("rm", "r", "--all", "--yes")
     cluster.run("save", "r", 1, folder_of(tmp_path / "new", b"2"))
     cluster.run("persist", "r", 1)
     ranks = [cluster.spawn("restore", "r", "newest", target, "--archive", seen, "--rank", rank, "--ranks", 2,
@@ -66,7 +66,7 @@ def test_versions_that_a_backup_has_brought_back_stay_in_the_run(cluster: Cluste
     cluster.down()
     backup = shutil.copytree(bucket, tmp_path / "backup")
     cluster.up()
-    cluster.run("rm", "r", "--yes")
+    cluster.run("rm", "r", "--all", "--yes")
     cluster.run("put", "r", 2, block(cluster, "data", b"new"))
     cluster.run("persist", "r", 2)
     cluster.down()

@@ -68,10 +68,10 @@ def test_a_yes_covers_only_what_was_shown(shared: Cluster, run: str, answer: byt
 def test_a_run_with_a_live_job_stays(shared: Cluster, run: str) -> None:
     with job_of(shared, run, 2) as job:
         begin_and_put(job, 1)
-        assert "open version" in shared.run("rm", run, "--yes", code=REFUSED).err
+        assert "open version" in shared.run("rm", run, "--all", "--yes", code=REFUSED).err
         succeed(commit(job, 1))
-        assert "live writer" in shared.run("rm", run, "--yes", code=REFUSED).err
-    wait_for("the job's end", lambda: shared.run("rm", run, "--yes", code=None).code != REFUSED)
+        assert "live writer" in shared.run("rm", run, "--all", "--yes", code=REFUSED).err
+    wait_for("the job's end", lambda: shared.run("rm", run, "--all", "--yes", code=None).code != REFUSED)
     assert run not in shared.json("ls")
 
 
@@ -79,7 +79,7 @@ def test_only_a_writer_deletes(shared: Cluster, run: str) -> None:
     persisted(shared, run, 2)
     reader = shared.dir / f"{run}.toml"
     shared.run("credential", "issue", run, "--access", "read", "--run", run, "--output", reader)
-    shared.run("rm", run, "--yes", "--config", reader, code=REFUSED)
+    shared.run("rm", run, "--all", "--yes", "--config", reader, code=REFUSED)
     shared.run("rm", run, 1, "--yes", "--config", reader, code=REFUSED)
     assert ids(shared, run) == [1, 2]
 
@@ -89,7 +89,7 @@ def test_a_deleted_run_leaves_nothing_and_its_name_is_new(cluster: Cluster) -> N
     cluster.run("retain", "r", "--keep-last", 2)
     persisted(cluster, "r", 3)
     cluster.run("put", "r", 4, "--base", 3)
-    cluster.run("rm", "r", "--yes")
+    cluster.run("rm", "r", "--all", "--yes")
     for flags in ((), archive):
         assert cluster.json("ls", *flags) == []
         cluster.run("get", "r", "restart", "data", *flags, code=NOT_FOUND)
@@ -112,7 +112,7 @@ def test_a_gap_in_the_log_puts_no_deleted_version_into_the_new_run(cluster: Clus
 
     persisted(cluster, "r", 4)
     earlier = entries()
-    cluster.run("rm", "r", "--yes")
+    cluster.run("rm", "r", "--all", "--yes")
     assert (hidden := entries() - earlier)
     for version in 2, 3:
         cluster.run("put", "r", version, block(cluster, "data", b"new"))
@@ -126,7 +126,7 @@ def test_an_unpersisted_run_is_not_deleted(cluster: Cluster) -> None:
     persisted(cluster, "r", 1)
     with drain_held(cluster):
         put(cluster, "r", 2, SIZE)
-        cluster.run("rm", "r", "--yes", "--timeout", 2, code=UNAVAILABLE)
+        cluster.run("rm", "r", "--all", "--yes", "--timeout", 2, code=UNAVAILABLE)
     for version in (1, 2):
         check(cluster, "r", version, SIZE)
 
@@ -136,7 +136,7 @@ def test_the_next_coordinator_ends_a_deletion(cluster: Cluster) -> None:
     persisted(cluster, "r", 3)
     packs = set(packs_in(bucket))
     with drain_held(cluster):
-        deleting = cluster.spawn("rm", "r", "--yes")
+        deleting = cluster.spawn("rm", "r", "--all", "--yes")
         wait_for("the order", lambda: cluster.run("ls", "r", code=None).code == NOT_FOUND)
         deleting.kill()
         cluster.kill(cluster.coordinator())

@@ -20,6 +20,7 @@ def test_a_mistyped_name_is_refused_with_the_right_one(shared: Cluster, run: str
 def test_an_accent_is_the_same_however_it_is_typed(shared: Cluster, run: str) -> None:
     put(shared, run + "\u00e9", 1, 100)
     shared.run("newest", run + "e\u0301", code=REFUSED)
+    shared.run("newest", run + "\u00c9", code=REFUSED)
     shared.run("newest", run + "\u00e8", code=NOT_FOUND)
 
 

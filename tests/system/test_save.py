@@ -175,7 +175,7 @@ def test_put_and_save_build_on_each_other(shared: Cluster, run: str, tmp_path: P
     expected = write(tmp_path / "expected",
                      {"kept": b"1", "replaced": b"X", "sub/added": b"4", "cut": b"5"})
     assert describe(tmp_path / "mixed", exactly=False) == describe(expected, exactly=False)
-    cairn(shared, "save", run, 3, tree, "--base", 2)
+    cairn(shared, "save", run, 3, tree, "--base", 2, "--history", "trust")
     check(shared, run, 3, tree)
     assert len(shared.json("ls", run, 3, "--blocks")) == 5
     for flags in (("--erase", "kept"), ("--step", "1.5"), ("--time", "nan"), ("--base", "old")):

@@ -39,16 +39,16 @@ def test_a_first_start_a_kill_a_chained_job_going_back_and_a_deletion(shared: Cl
         first = {user: submit(user) for user in config}
         chained = submit("ada", f"--dependency=afterany:{first['ada']}")
         wait_for("the second leg", (slurm.work / f"ada.{first['ada']}").exists)
-        remove = "cairn", "rm", "ada/run", "--yes", "--config", config["ada"]
+        remove = "cairn", "rm", "ada/run", "--all", "--yes", "--config", config["ada"]
         wait_for("the end of its save", lambda: "in Slurm's queue" in slurm.run(*remove, code=REFUSED).err)
         slurm.run("scancel", first["ada"])  # A time limit does the same, but takes over a minute.
         wait_for_end(*first.values())
         (slurm.work / "ada").unlink()
 
         cairn("bob", "rewind", "bob/run", "step:1")
-        cairn("bob", "rm", "cy/run", "--yes", code=REFUSED)
+        cairn("bob", "rm", "cy/run", "--all", "--yes", code=REFUSED)
         assert legs("cy") == [first["cy"]] * 3
-        slurm.run("cairn", "rm", "cy/run", "--yes", "--config", config["cy"])
+        slurm.run("cairn", "rm", "cy/run", "--all", "--yes", "--config", config["cy"])
         cairn("cy", "ls", "cy/run", code=NOT_FOUND)
         again = {user: submit(user) for user in ("bob", "cy")}
         wait_for_end(chained, *again.values())

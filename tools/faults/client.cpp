@@ -155,7 +155,8 @@ class Client {
     options.room_wait = cairn::Millis(request.value("room_wait_ms", options.room_wait.count()));
     if (request.contains("base")) options.base = request.at("base");
     options.reuse = request.value("reuse", 0U);
-    options.step = 10 * request.at("version").get<std::int64_t>();
+    options.step = request.value("step", 10 * request.at("version").get<std::int64_t>());
+    if (request.value("branch", false)) options.history = cairn::History::branch;
     return options;
   }
 

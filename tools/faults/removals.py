@@ -51,7 +51,7 @@ class Removals:
         draw, tries = random.Random(seed), LAST_TRIES
         for life in itertools.takewhile(lambda _: not stop.wait(1), itertools.count()):
             self.write(f"life {life}", draw)
-            while self.command("rm", "--yes").returncode not in (0, NOT_FOUND):
+            while self.command("rm", "--all", "--yes").returncode not in (0, NOT_FOUND):
                 if (tries := tries - stop.wait(0.3)) == 0:
                     return
             self.recorder.note("removal")

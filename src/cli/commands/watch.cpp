@@ -3,12 +3,14 @@
 
 #include <csignal>
 
+#include "base/step_name.hpp"
 #include "base/threads.hpp"
 #include "base/units.hpp"
 #include "cli/common/json.hpp"
 #include "cli/common/output.hpp"
 #include "cli/common/target.hpp"
 #include "cli/common/waiting.hpp"
+#include "client/api/run_handle.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -38,6 +40,18 @@ auto through_outages(Instant end, Ask ask) {
   }
 }
 
+/// The newest version of that moment, although the store may answer much later.
+std::optional<VersionId> newest_at(const Run& run, Instant moment) {
+  const std::optional<VersionId> now = run.newest();
+  const auto ago = std::chrono::duration_cast<Millis>(Clock::now() - moment);
+  if (ago < 100ms) return now;
+  client::RunHandle& handle = client::RunHandle::of(run);
+  const auto found = handle.context->ask(commit::query::Newest{.run = run.name(), .ago = ago}).records;
+  if (found.empty()) return std::nullopt;
+  handle.note_shown(found.front());
+  return found.front().version;
+}
+
 /// Describes the next version after `last`, which becomes that one. Empty if none came by `end`.
 std::optional<Json> describe_next(const Run& run, std::optional<VersionId>& last, bool fully, Instant end) {
   for (;;) {
@@ -56,13 +70,14 @@ std::optional<Json> describe_next(const Run& run, std::optional<VersionId>& last
 }
 
 void watch(const Arguments& arguments) {
+  const Instant began = Clock::now();
   const std::optional<std::string> start = arguments.text("--after");
   if (start && arguments.has("--all")) fail(Errc::invalid, "give --after or --all, not both");
   const auto count = arguments.number("--count");
   const Millis limit = arguments.timeout().value_or(Millis::max());
   const Run run = connect(arguments).run(*arguments.text("RUN"));
   // A pipe's reader takes the whole line for the ID.
-  const bool steps = arguments.has("--steps") || ::isatty(STDOUT_FILENO) != 0;
+  const bool fully = arguments.has("--steps") || arguments.has("--json") || ::isatty(STDOUT_FILENO) != 0;
   std::optional<VersionId> last;
 
   for (std::uint64_t printed = 0; printed != count; ++printed) {
@@ -70,14 +85,20 @@ void watch(const Arguments& arguments) {
       const Instant end = after(limit);
       const TimeLimit hard_limit(arguments.timeout(), "the store does not answer");
       const std::jthread reader = end_with_reader();
-      if (printed == 0 && !arguments.has("--all"))
-        last =
-            through_outages(end, [&] { return start ? last_bound(run, *start, "--after") : run.newest(); });
-      return describe_next(run, last, steps || arguments.has("--json"), end);
+      if (printed > 0 || arguments.has("--all")) return describe_next(run, last, fully, end);
+      const std::string word = start.value_or("newest");
+      last = through_outages(
+          end, [&] { return word == "newest" ? newest_at(run, began) : last_bound(run, word, "--after"); });
+      // The run may have yet to reach the step.
+      for (const std::optional<std::int64_t> bound = step_named(word);;) {
+        std::optional<Json> first = describe_next(run, last, fully || bound, end);
+        const Json step = first && bound ? first->value("step", Json()) : Json();
+        if (step.is_null() || step.get<std::int64_t>() > bound) return first;
+      }
     });
     if (!line)
       fail(Errc::unavailable, "run '{}' had no new version for {}", run.name(), format_duration(limit));
-    const Json step = line->value("step", Json());
+    const Json step = fully ? line->value("step", Json()) : Json();
     arguments.has("--json") ? print_json(*line)
                             : print_line("{}{}", line->at("version").get<VersionId>(),
                                          step.is_null() ? "" : " step:" + step.dump());

@@ -5,6 +5,7 @@
 #include <charconv>
 #include <cmath>
 #include <cstring>
+#include <filesystem>
 
 #include "base/ids.hpp"
 #include "base/limits.hpp"
@@ -15,6 +16,7 @@
 #include "cli/write/children.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/launch/launcher.hpp"
+#include "client/tree/digest.hpp"
 #include "client/write/writer.hpp"
 #include "commit/protocol/validate.hpp"
 
@@ -31,6 +33,10 @@ std::optional<Number> signed_number(const Arguments& arguments, const std::strin
   if (error != std::errc() || stop != end || !std::isfinite(value))
     fail(Errc::invalid, "{} must be {}, not '{}'", name, form, *text);
   return value;
+}
+
+bool is_presumed_alone(const Arguments& arguments, const Participant& me) {
+  return me.ranks == 1 && arguments.declares("--ranks") && !arguments.has("--ranks");
 }
 
 /// A further line for a message, if the launcher gave the count of ranks.
@@ -123,7 +129,7 @@ std::vector<Parameter> with_write_flags(std::vector<Parameter> own) {
   own.insert(own.end(), {{"--when-full wait|refuse", "What to do when the buffer has no room [wait]"},
                          {"--step N", "The simulation's step"},
                          {"--history check|trust|branch",
-                          "With next and a step: the job restored or saved the restart point, has its state "
+                          "The job restored or saved the restart point, has its state "
                           "by other means, or leaves it on purpose [check]"},
                          {"--time T", "The simulation's time"},
                          {"--attr NAME=VALUE...", "An attribute of the version; may be repeated"},
@@ -171,6 +177,14 @@ Participant participant_of(const Arguments& arguments) {
   return me;
 }
 
+void check_ranks_are_known(const Arguments& arguments, const Participant& me, const std::string& verb) {
+  if (!is_presumed_alone(arguments, me) || !client::is_remote_command(verb)) return;
+  fail(
+      Errc::invalid,
+      "this process may be one of several, as ssh has started it: give --rank R --ranks N --job TOKEN. If it "
+      "alone takes part, give --ranks 1");
+}
+
 files::Member member_of(const Arguments& arguments) {
   files::Member me{participant_of(arguments)};
   const bool alone = me.participant.ranks == 1;
@@ -192,6 +206,13 @@ files::Member member_of(const Arguments& arguments) {
   me.threads =
       alone || me.per == files::Per::host ? std::clamp(std::thread::hardware_concurrency(), 4U, 16U) : 2;
   return me;
+}
+
+std::uint64_t folder_digest(const std::string& path, files::Per per) {
+  std::error_code ignored;
+  std::string whole = std::filesystem::canonical(path, ignored);
+  if (per != files::Per::job) std::erase_if(whole, [](char byte) { return byte >= '0' && byte <= '9'; });
+  return whole.empty() ? 0 : std::stoull(files::name_for(whole).substr(0, 16), nullptr, 16);
 }
 
 History history_of(const Arguments& arguments) {
@@ -228,6 +249,9 @@ void write_version(const Arguments& arguments, Prelude& prelude, const Run& run,
   // What this command has opened, as a base, is not where its data came from.
   client::RunHandle::of(run).context->forget_opened(run.name());
   client::RunHandle::of(run).brief = true;
+  commit::Intent& intent = client::RunHandle::of(run).intent = part.intent;
+  intent.takes_next_id = !part.version;
+  if (is_presumed_alone(arguments, part.me)) intent.presumed_alone = arguments.text("--job").value_or("");
   Transaction transaction = begin_version(arguments, run, part);
   prelude.limit.reset();
   const Target target{run, transaction.id()};

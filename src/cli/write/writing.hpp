@@ -3,6 +3,7 @@
 
 #include "cli/common/target.hpp"
 #include "cli/common/waiting.hpp"
+#include "commit/protocol/messages.hpp"
 #include "files/sharing.hpp"
 
 namespace cairn::cli {
@@ -20,8 +21,12 @@ std::vector<Parameter> with_write_flags(std::vector<Parameter> own);
 /// From VERSION. Empty for next.
 std::optional<VersionId> new_version_of(const Arguments& arguments);
 Participant participant_of(const Arguments& arguments);
+/// For the writing command `verb`. Throws Invalid if it may be a rank that nothing marks.
+void check_ranks_are_known(const Arguments& arguments, const Participant& me, const std::string& verb);
 /// Also reads --per.
 files::Member member_of(const Arguments& arguments);
+/// See commit::Intent. Ranks with folders of their own agree on it if their paths differ only in numbers.
+std::uint64_t folder_digest(const std::string& path, files::Per per);
 History history_of(const Arguments& arguments);
 /// All but the base.
 WriteOptions options_of(const Arguments& arguments);
@@ -44,6 +49,7 @@ struct Part {
   WriteOptions options;
   std::optional<std::uint64_t> bytes;  ///< For the progress line.
   std::function<void(Transaction&, Progress&)> fill;
+  commit::Intent intent;
 };
 
 /// Begins the version, fills it and waits for the commit. If filling fails, all ranks are told why.

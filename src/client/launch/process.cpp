@@ -31,7 +31,9 @@ Process Process::with_id(pid_t id) {
   Process process{.id = id};
   std::string text;
   for (auto file = read("environ"); std::getline(file, text, '\0');) add_variable(process, text);
-  std::getline(read("cmdline"), process.program, '\0');
+  auto words = read("cmdline");
+  std::getline(words, process.program, '\0');
+  while (std::getline(words, text, '\0')) process.arguments += " " + text;
   for (auto file = read("status"); std::getline(file, text);) {
     if (text.starts_with("PPid:")) process.parent = std::stoi(text.substr(5));
   }

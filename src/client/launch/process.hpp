@@ -14,6 +14,7 @@ struct Process {
   std::string program;                           ///< The first word of its command line, or its title.
   pid_t id = 0;
   pid_t parent = 0;
+  std::string arguments;  ///< An ancestor's, each with a blank before it.
 
   static Process self();
   static Process with_id(pid_t id);

@@ -81,6 +81,8 @@ struct Pattern {
   std::string glob;
   bool from_top = false;  ///< It is matched with whole paths only, and not with their last names too.
   bool folders_only = false;
+
+  bool operator==(const Pattern&) const = default;
 };
 
 /// What one rank saved. A file in pieces is in the list of each rank that saved one of them.

@@ -5,6 +5,8 @@
 namespace cairn::commit {
 namespace {
 
+constexpr std::size_t last_savers = 16;
+
 /// Outside a batch job, an origin names a process.
 std::string batch_job_in(const std::string& origin) { return origin.starts_with("process ") ? "" : origin; }
 
@@ -55,6 +57,30 @@ std::vector<Deed> deeds_of(const Ledger& ledger, const std::string& name) {
   std::multimap<Millis, Deed> by_time;
   for (const Deed& deed : deeds) by_time.emplace(deed.time, deed);
   std::ranges::move(by_time | std::views::values, deeds.begin());
+  return deeds;
+}
+
+std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& name) {
+  const Ledger::Run& run = ledger.run(name);
+  std::vector<Deed> deeds;
+  std::set<std::string> jobs{""};
+  const auto add = [&](const Deed& deed) {
+    if (jobs.insert(deed.by.batch_job).second) deeds.push_back(deed);
+  };
+  for (auto tried = run.attempts.rbegin(); tried != run.attempts.rend() && deeds.size() < last_savers;
+       ++tried) {
+    if (const Record* record = committed_as(ledger, run, tried->first)) add(saving_of(*record));
+  }
+  add({"claimed", {}, "", run.record.holder});
+  const Record* point = restart_point(ledger, run);
+  const Record* newest = newest_of(ledger, run);
+  const auto add_reader = [&](const Start& start) {
+    if (point == nullptr || (!start.no_version && start.version >= original_of(ledger, *point).version) ||
+        (start.restored && start.restored->next > newest->version))
+      add({"read", {}, "", {.user = start.user, .batch_job = batch_job_in(start.origin), .job = start.job}});
+  };
+  std::ranges::for_each(run.starts, add_reader);
+  std::ranges::for_each(run.more_starts | std::views::values | std::views::take(Deed::most_kept), add_reader);
   return deeds;
 }
 

@@ -40,12 +40,15 @@ bool RunLine::contains(VersionId version) const {
 }
 
 const Record* RunLine::newest_fit(const std::function<bool(const Record&)>& wanted) const {
+  return newest([&](const Record& record) { return !record.unfit && (!wanted || wanted(record)); });
+}
+
+const Record* RunLine::newest(const std::function<bool(const Record&)>& wanted) const {
   for (std::size_t place = 0; place < stretches_.size() || walk(); ++place) {
     const auto [first, last] = stretches_[place];
     const std::ranges::subrange stretch(run_.readable.lower_bound(first), run_.readable.upper_bound(last));
     for (const auto& [version, txn] : std::views::reverse(stretch)) {
-      if (const Record& record = ledger_.at(txn); !record.unfit && (!wanted || wanted(record)))
-        return &record;
+      if (const Record& record = ledger_.at(txn); wanted(record)) return &record;
     }
   }
   return nullptr;
@@ -69,6 +72,13 @@ const Record* committed_as(const Ledger& ledger, const Ledger::Run& run, Version
     if (const Record& record = ledger.at(txn); record.revision > 0) return &record;
   }
   return nullptr;
+}
+
+const Record& original_of(const Ledger& ledger, const Record& version) {
+  const Record* original = &version;
+  while (const Record* base = original->copy && original->base ? ledger.find(original->base->txn) : nullptr)
+    original = base;
+  return *original;
 }
 
 const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,

@@ -19,7 +19,9 @@ class RunLine {
 
   /// For the ID of a version that has committed.
   bool contains(VersionId version) const;
-  /// Its newest readable version that is fit and `wanted`, or null.
+  /// Its newest readable version that is `wanted`, or null.
+  const Record* newest(const std::function<bool(const Record&)>& wanted) const;
+  /// The same among fit ones.
   const Record* newest_fit(const std::function<bool(const Record&)>& wanted = {}) const;
   /// The record as a client is to see it: with its parent, and whether it is abandoned.
   Record shown(Record record) const;
@@ -44,6 +46,8 @@ class RunLine {
 const Record* newest_of(const Ledger& ledger, const Ledger::Run& run);
 /// The record under which that ID has last committed, whatever has become of it since. Null if there is none.
 const Record* committed_as(const Ledger& ledger, const Ledger::Run& run, VersionId version);
+/// The version whose bytes `rewind` has copied into this one, in any number of turns. Otherwise this one.
+const Record& original_of(const Ledger& ledger, const Record& version);
 
 /// The newest fit version on the run's current line among those that are `wanted`, or null.
 const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,

@@ -2,6 +2,7 @@
 
 #include <utf8proc.h>
 
+#include <boost/algorithm/string/case_conv.hpp>
 #include <boost/algorithm/string/erase.hpp>
 
 #include <cstdlib>
@@ -14,20 +15,23 @@
 namespace cairn::commit {
 namespace {
 
-/// An accent may be typed as part of its letter or after it. Bytes that are not UTF-8 stay as they are.
-std::string with_accents_composed(const std::string& text) {
-  const std::unique_ptr<void, decltype(&std::free)> composed(
-      utf8proc_NFC(reinterpret_cast<const utf8proc_uint8_t*>(text.c_str())), &std::free);
-  return composed ? static_cast<const char*>(composed.get()) : text;
+/// An accent may be typed as part of its letter or after it. Text that is not UTF-8 is taken for ASCII.
+std::string in_one_case_and_form(std::string_view text) {
+  utf8proc_uint8_t* mapped = nullptr;
+  utf8proc_map(reinterpret_cast<const utf8proc_uint8_t*>(text.data()), std::ssize(text), &mapped,
+               static_cast<utf8proc_option_t>(UTF8PROC_STABLE | UTF8PROC_COMPOSE | UTF8PROC_CASEFOLD));
+  const std::unique_ptr<void, decltype(&std::free)> owner(mapped, &std::free);
+  return owner ? static_cast<const char*>(owner.get())
+               : boost::to_lower_copy(std::string(text), std::locale::classic());
 }
 
 }  // namespace
 
 std::string folded_name(std::string_view run) {
   std::string visible;
-  for (const char byte : with_accents_composed(std::string(run))) {
+  for (const char byte : in_one_case_and_form(run)) {
     if (static_cast<unsigned char>(byte) <= ' ' || byte == '\x7f' || byte == '"' || byte == '\'') continue;
-    visible += byte >= 'A' && byte <= 'Z' ? static_cast<char>(byte - 'A' + 'a') : byte;
+    visible += byte;
   }
   // What editors and web pages add: a byte order mark, other spaces, a soft hyphen, and curly quotes.
   for (const char* mark :

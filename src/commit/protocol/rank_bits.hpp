@@ -17,6 +17,11 @@ struct RankBits {
     return (found != words.end() && found->first == place ? found : words.insert(found, {place, 0}))->second;
   }
   bool empty() const { return words.empty(); }
+  std::size_t size() const {
+    std::size_t count = 0;
+    for (const auto& [place, word] : words) count += std::popcount(word);
+    return count;
+  }
   /// Returns whether it is new.
   bool insert(std::uint32_t rank) {
     std::uint64_t& word = word_at(rank / 64);

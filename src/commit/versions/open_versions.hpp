@@ -19,6 +19,7 @@ struct OpenVersion {
   /// For each name in WriteOptions::agreed, the first value heard and the rank that gave it.
   std::map<std::string, std::pair<std::string, std::uint32_t>> agreed;
   std::optional<std::pair<std::int64_t, std::uint32_t>> step;  ///< Likewise.
+  std::optional<std::pair<double, std::uint32_t>> time;        ///< Likewise.
   std::optional<std::pair<MeetingId, std::uint32_t>> ticket;   ///< Likewise.
   std::set<std::uint64_t> roots;        ///< Those that all its ranks have named, if any has.
   std::set<CredentialId> callers;       ///< Of its ranks.
@@ -40,6 +41,7 @@ struct OpenVersion {
   Millis look_wait{0};  ///< For how long, without a break, nodes have held its shards until they may evict.
   std::optional<Quota> quota;  ///< The one that blocks it, if any does.
   bool blocked = false;
+  bool may_be_part = false;      ///< See unmarked_ranks.hpp.
   bool drain_lags = false;       ///< When it opened, half of the buffer was waiting for the drain.
   bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
   bool surveyed = false;         ///< A repair has replaced the receipts' holdings.

@@ -4,6 +4,8 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 
+#include "commit/ledger/branch_check.hpp"
+#include "commit/ledger/parent_choice.hpp"
 #include "unit/commit/samples.hpp"
 
 namespace cairn::commit {
@@ -19,6 +21,7 @@ struct Saving {
   std::optional<Source> source;
   bool judged = true;  ///< It has its ID from the store.
   std::optional<VersionId> base;
+  Intent intent;
 };
 
 /// Job "first" has saved steps 60, 80 and 100 as versions 1 to 3.
@@ -35,6 +38,7 @@ class Lines : public testing::Test, public Rig {
     writer.job = how.job;
     writer.take_over = true;
     writer.source = how.source;
+    writer.intent = how.intent;
     writer.writing->options = {.step = step, .base = how.base, .history = how.history, .allow_empty = true};
     if (step && how.judged) writer.next_step = {*step, how.history};
     report(0, writer);
@@ -55,7 +59,7 @@ class Lines : public testing::Test, public Rig {
     ASSERT_EQ(verdict.state, State::committed) << verdict.ending.message;
   }
 
-  std::string refusal(VersionId id, std::int64_t step, const Saving& how = {}) {
+  std::string refusal(VersionId id, std::optional<std::int64_t> step, const Saving& how = {}) {
     return verdicts.at(begin(id, step, how).party).ending.message;
   }
 
@@ -64,8 +68,13 @@ class Lines : public testing::Test, public Rig {
     settle();
   }
 
-  void restore(VersionId id, const std::string& job = "second") {
-    ask(query::Started{"run", {job, "", id}, true});
+  void restore(VersionId id, const std::string& job = "second", std::uint64_t folder = 0) {
+    ask(query::Started{"run", {.job = job, .version = id, .folder = folder}, true});
+  }
+  void get(VersionId id, const std::string& job = "second") { ask(query::Started{"run", {job, "", id}}); }
+  void rewind(VersionId id, VersionId original, const std::string& job = "second") {
+    save(id, shown(original).step,
+         {.job = job, .history = History::branch, .base = original, .intent = {BaseIs::original}});
   }
   Record shown(VersionId id) { return ask(query::Open{"run", id}).records.at(0); }
   void mark(VersionId id, bool unfit = true) { ask(query::Mark{shown(id).txn, {unfit}}); }
@@ -123,7 +132,7 @@ TEST_F(Lines, AnUnknownBranchGoesByItsBaseOrItsStep) {
 }
 
 TEST_F(Lines, AFreshStartAbandonsAll) {
-  restore(3);
+  get(3);
   save(4, 10, branch);
   EXPECT_EQ(shown(4).parent, std::nullopt);
   EXPECT_THAT(abandoned(), ElementsAre(1, 2, 3));
@@ -134,8 +143,8 @@ TEST_F(Lines, AFreshStartAbandonsAll) {
 TEST_F(Lines, ALookOrABaseAbandonsNothing) {
   restore(1, "first");
   save(4, 110, {.job = "first", .source = Source{1}, .base = 1});
-  save(5, std::nullopt, {.source = Source{1}});
-  save(6, 5, {.job = "third", .judged = false});
+  save(5, std::nullopt, {.history = History::trust, .source = Source{1}});
+  save(6, 5, {.job = "third", .history = History::trust, .judged = false});
   mark(6);
   save(7, std::nullopt, {"fourth"});
   EXPECT_THAT(abandoned(), IsEmpty());
@@ -190,9 +199,147 @@ TEST_F(Lines, TheLowestRanksReadCountsThoughItJoinsLast) {
   EXPECT_THAT(abandoned(), IsEmpty());
 }
 
-TEST_F(Lines, AnOwnIdGoesBackWithAReadAndALowerStep) {
-  save(4, 70, {.source = Source{1}, .judged = false});
-  EXPECT_THAT(abandoned(), ElementsAre(2, 3));
+TEST_F(Lines, AnOwnIdGoesBackOnlyWithBranch) {
+  for (VersionId id = 4; id < 10; id += 2) {
+    save(id, 70, {.job = "first", .source = Source{1}, .judged = false});
+    save(id + 1, 90, {.job = "first", .judged = false});
+  }
+  EXPECT_THAT(abandoned(), IsEmpty());
+  save(10, 70, {.history = History::branch, .source = Source{1}, .judged = false});
+  EXPECT_EQ(shown(10).parent, 1);
+}
+
+TEST_F(Lines, AVersionThatIsMarkedFitMeanwhileIsNotAbandoned) {
+  mark(3);
+  restore(2);
+  const Report writer = begin(4, 110, {});
+  mark(3, false);
+  EXPECT_EQ(end(writer).state, State::committed);
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, ABranchContinuesWhatItRestoredWhateverItsStep) {
+  restore(3);
+  save(4, 10, branch);
+  EXPECT_EQ(shown(4).parent, 3);
+}
+
+TEST_F(Lines, ABaseThatOnlySparesBytesIsNoParent) {
+  restore(2);
+  save(4, 100, {.history = History::branch, .base = 3, .intent = {BaseIs::bytes}});
+  EXPECT_THAT(abandoned(), ElementsAre(3));
+  save(5, 100, {.job = "unseen", .history = History::branch, .base = 4, .intent = {BaseIs::bytes}});
+  EXPECT_THAT(abandoned(), ElementsAre(3, 4));
+}
+
+TEST_F(Lines, AFreshStartIsRefusedWithNoStepOrItsOwnId) {
+  EXPECT_THAT(refusal(4, std::nullopt), HasSubstr("neither saved nor read"));
+  EXPECT_THAT(refusal(4, std::nullopt, {.base = 3, .intent = {BaseIs::bytes}}), HasSubstr("neither saved"));
+  EXPECT_THAT(refusal(4, 10, {.judged = false}), HasSubstr("already has version 3"));
+  save(4, std::nullopt, {.job = "note", .base = 3});
+  save(5, std::nullopt, {.job = "another note", .base = 4});
+  EXPECT_THAT(refusal(6, std::nullopt), HasSubstr("neither saved nor read"));
+  restore(5);
+  save(6, std::nullopt);
+}
+
+TEST_F(Lines, AFolderHoldsWhatWasLastRestoredIntoIt) {
+  const Intent state{.folder = 1};
+  restore(1, "first", 1);
+  restore(3, "first", 2);
+  change_coordinator();
+  for (const Saving& how :
+       {Saving{.job = "first", .intent = state}, Saving{.job = "first", .judged = false, .intent = state},
+        Saving{.job = "first", .history = History::trust, .intent = state}})
+    EXPECT_THAT(refusal(4, 120, how), HasSubstr("older than its restart point"));
+  save(4, 120, {.job = "first", .history = History::branch, .intent = state});
+  EXPECT_EQ(shown(4).parent, 1);
+}
+
+TEST_F(Lines, ARestoreElsewhereIsALook) {
+  restore(3, "second", 1);
+  for (const auto& [id, history] : {std::pair(4, History::check), {5, History::branch}}) {
+    restore(1, "second", 2);
+    save(id, 30 * id, {.history = history, .intent = {.folder = 1}});
+  }
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, RestoresIntoManyFoldersPushOutNoOtherJobs) {
+  restore(1);
+  for (std::uint64_t folder = 1; folder <= 1030; ++folder) restore(2, "analysis", folder);
+  save(4, 120, branch);
+  EXPECT_EQ(shown(4).parent, 1);
+}
+
+TEST_F(Lines, ABranchContinuesWhatItsJobGotAfterTheRestartPoint) {
+  get(3);
+  get(1);
+  save(4, 90, branch);
+  EXPECT_EQ(shown(4).parent, 1);
+}
+
+TEST_F(Lines, ACopyIsNoJobsOwnSave) {
+  restore(3);
+  save(4, 120);
+  rewind(5, 3);
+  get(1);
+  EXPECT_THAT(refusal(6, 140), HasSubstr("second history"));
+  EXPECT_THAT(refusal(6, 140, {.judged = false}), HasSubstr("second history"));
+}
+
+TEST_F(Lines, AJobThatHasTheOriginalContinuesTheCopy) {
+  restore(2, "second", 1);
+  rewind(4, 2);
+  save(5, 90, {.intent = {.folder = 1}});
+  EXPECT_EQ(shown(5).parent, 4);
+}
+
+TEST_F(Lines, AnUnfitCopyTakesItsOriginalsWithIt) {
+  rewind(4, 2);
+  rewind(5, 4);
+  mark(5);
+  EXPECT_EQ(point(), 1);
+}
+
+TEST_F(Lines, ARestoreCountsThoughItsVersionWasPrunedMeanwhile) {
+  Ledger ledger({});
+  for (const VersionId id : {1, 2, 3}) {
+    Record record = shown(id);
+    if (id == 1) record.state = State::pruned;
+    ledger.save(record);
+  }
+  note_start(ledger, {"run", {"second", "", 1}, true});
+  Report writer = writer_of(9, 4);
+  writer.job = "second";
+  writer.writing->options = {.step = 120, .history = History::branch};
+  Record record{.run = "run", .version = 4};
+  choose_parent(ledger, writer, record);
+  EXPECT_EQ(record.parent, 1);
+}
+
+TEST_F(Lines, AnOutdatedBaseFencesNobody) {
+  save(4, 100, {"first"});
+  for (const NamedBy named : {NamedBy::newest, NamedBy::restart, NamedBy::step})
+    EXPECT_THAT(refusal(5, std::nullopt, {.base = 3, .intent = {.base_named = named}}),
+                HasSubstr("put again"));
+  save(5, 120, {"first"});
+}
+
+TEST_F(Lines, ALoneWriterThatFinishesBesideAnotherDoesNotCommit) {
+  Report second = begin(4, 120, {.judged = false, .intent = {.presumed_alone = ""}});
+  const Report first = second;
+  std::tie(second.party, second.job, second.take_over, second.admitted) =
+      std::tuple(99, "third", false, false);
+  second.writing->txn = TxnId::none;
+  report(0, second);
+  EXPECT_EQ(end(first).ending.code, Errc::invalid);
+  EXPECT_EQ(verdicts.at(second.party).ending.code, Errc::invalid);
+}
+
+TEST_F(Lines, ABoundByStepCountsUnfitVersions) {
+  mark(3);
+  EXPECT_EQ(ask(query::AtStep{"run", 110, true}).records.at(0).version, 3);
 }
 
 TEST_F(Lines, ARestartAbandonsTheUnfitVersionsThatItSkips) {

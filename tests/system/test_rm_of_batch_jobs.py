@@ -1,0 +1,80 @@
+"""`cairn rm` deletes a batch job's run only once that job is known to have ended."""
+
+import os
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster
+from support import INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, block, put
+from test_log import USER
+from trees import spawn
+
+JOB = {"SLURM_JOB_ID": "7", "SLURM_CLUSTER_NAME": "lab"}
+FORGOTTEN = "echo slurm_load_jobs error: Invalid job id specified >&2; exit 1"
+
+
+class Site:
+    """Where scripts stand in for Slurm's commands."""
+
+    def __init__(self, cluster: Cluster, run: str, top: Path, squeue: str):
+        self.cluster, self.run = cluster, run
+        self.env = {"PATH": f"{top}:{os.environ['PATH']}", "SQUEUE_PARTITION": "debug"}
+        for name, script in ("squeue", squeue), ("scontrol", "echo 'ClusterName    = lab'"):
+            (top / name).write_text(f'#!/bin/sh\n[ -z "$SQUEUE_PARTITION" ] || exit 0\n{script}\n')
+            (top / name).chmod(0o755)
+
+    def call(self, job: dict[str, str], verb: str, *args: object, code: int = 0) -> str:
+        return spawn(self.cluster, verb, self.run, *args, env=self.env | job).finish(code).err
+
+    def save(self, job: dict[str, str]) -> None:
+        self.call(job, "put", "next", block(self.cluster, "state", b"state"))
+
+    def remove(self, code: int, *flags: str, job: dict[str, str] | None = None) -> str:
+        said = self.call(job or {}, "rm", "--all", "--yes", *flags, code=code)
+        self.cluster.run("get", self.run, 1, "state", code=0 if code else NOT_FOUND)
+        return said
+
+
+@pytest.mark.parametrize("state", ["RUNNING", "COMPLETING", "STOPPED", "REQUEUE_HOLD"])
+def test_a_job_in_the_queue_keeps_its_run(shared: Cluster, run: str, tmp_path: Path, state: str) -> None:
+    site = Site(shared, run, tmp_path, f"echo {state} {USER}")
+    site.save(JOB)
+    assert "still in Slurm's queue" in site.remove(REFUSED, "--job-ended")
+    site.remove(0, job=JOB | {"SLURM_RESTART_COUNT": "1"})
+
+
+@pytest.mark.parametrize("squeue", [f"echo COMPLETED {USER}", FORGOTTEN], ids=["ended", "forgotten"])
+def test_a_job_that_has_ended_does_not(shared: Cluster, run: str, tmp_path: Path, squeue: str) -> None:
+    site = Site(shared, run, tmp_path, squeue)
+    site.save(JOB)
+    site.remove(0)
+
+
+@pytest.mark.parametrize("job, squeue, code", [
+    (JOB, "exit 1", UNAVAILABLE), (JOB, "echo RUNNING someone-else", REFUSED),
+    (JOB | {"SLURM_CLUSTER_NAME": "other"}, FORGOTTEN, REFUSED), ({"PBS_JOBID": "7.server"}, FORGOTTEN, REFUSED),
+    ({"LSB_JOBID": "7"}, FORGOTTEN, REFUSED)], ids=["silent", "renamed", "elsewhere", "pbs", "lsf"])
+def test_no_answer_is_no_proof(shared: Cluster, run: str, tmp_path: Path, job: dict[str, str], squeue: str,
+                               code: int) -> None:
+    site = Site(shared, run, tmp_path, squeue)
+    site.save(job)
+    assert "--job-ended" in site.remove(code)
+    site.remove(0, "--job-ended")
+
+
+@pytest.mark.parametrize("use", ["put", "restore", "get"])
+def test_the_job_need_not_have_saved_last(shared: Cluster, run: str, tmp_path: Path, use: str) -> None:
+    site = Site(shared, run, tmp_path, f'case "$*" in *--jobs=7) echo RUNNING {USER}; esac')
+    site.save(JOB if use == "put" else {})
+    site.save({"SLURM_JOB_ID": "8"})
+    site.save({})
+    if use != "put":
+        site.call(JOB, use, "restart", tmp_path / "out" if use == "restore" else "state")
+    assert "SLURM_JOB_ID=7" in site.remove(REFUSED)
+
+
+def test_an_empty_variable_deletes_no_run(shared: Cluster, run: str) -> None:
+    put(shared, run, 1, 10)
+    assert "--all" in shared.run("rm", run, "--yes", code=INVALID).err
+    shared.run("rm", run, 1, "--all", "--yes", code=INVALID)
+    shared.run("get", run, 1, "data")
