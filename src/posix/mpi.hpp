@@ -28,6 +28,8 @@ class Mpi final : public Collective {
   Word copy_of(Word communicator) const;
   void free_communicator(Word communicator) const;
   void barrier(Word communicator) const;
+  /// A copy that makes its collective calls on that communicator, which has all ranks.
+  Mpi on(Word communicator) const;
 
   void barrier() const override { barrier(communicator_); }
   void keep_largest(std::span<std::int64_t> values) const override;

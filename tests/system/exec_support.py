@@ -38,11 +38,12 @@ class Site:
     env: Mapping[str, str] = field(default_factory=dict)
     on_host: Sequence[object] = ()  # What starts each rank's command.
     meanwhile: Callable[[], object] = field(default=lambda: None)  # What the test does while a job runs.
+    code: int = 0  # The last job's.
 
     def __post_init__(self) -> None:
         self.folder.mkdir(exist_ok=True)
 
-    def launch(self, ranks: int, *argv: object, succeeds: bool = True, **env: str) -> str:
+    def launch(self, ranks: int, *argv: object, succeeds: bool | None = True, **env: str) -> str:
         """Returns all that the job printed."""
         words = [*LAUNCHERS[self.mpi], "-n", str(ranks), *map(str, [*self.on_host, *argv])]
         env = {**self.cluster.env, **ENVIRONMENT, **self.env, **env}
@@ -53,10 +54,11 @@ class Site:
                 output, _ = job.communicate(timeout=PATIENCE_S)
             finally:
                 job.terminate()  # Unlike a kill, this lets mpirun end its ranks.
-        assert (job.returncode == 0) == succeeds, output
+        self.code = job.returncode
+        assert succeeds in (None, job.returncode == 0), output
         return output
 
-    def exec(self, ranks: int, flags: Sequence[object], *argv: object, succeeds: bool = True,
+    def exec(self, ranks: int, flags: Sequence[object], *argv: object, succeeds: bool | None = True,
              **env: str) -> str:
         command = [*ON_NFS, BIN / "cairn", "exec", self.run, *flags, "--", *argv]
         return self.launch(ranks, *command, succeeds=succeeds, **env)
@@ -69,6 +71,11 @@ class Site:
         return [version["version"] for version in self.cluster.json("ls", self.run)
                 if version["state"] in ("committed", "persisted")]
 
+    def fit(self) -> list[int]:
+        saved = self.saved()
+        listed = self.cluster.json("ls", self.run) if saved else []
+        return [one["version"] for one in listed if one["version"] in saved and not one["unfit"]]
+
     def files(self, version: int) -> dict[str, bytes]:
         target = self.folder.with_name(f"{self.folder.name}-{version}")
         if not target.exists():
@@ -78,6 +85,12 @@ class Site:
     def left(self) -> list[str]:
         """All that is in the folder."""
         return sorted(os.listdir(self.folder))
+
+
+def compiled(site: Site, name: str) -> Path:
+    program = site.folder.with_name(name)
+    subprocess.run([f"mpicc.{site.mpi}", PROGRAMS / f"{name}.c", "-o", program], check=True)
+    return program
 
 
 def files_in(folder: Path, start: str = "") -> dict[str, bytes]:

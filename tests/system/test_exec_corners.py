@@ -1,22 +1,15 @@
 """`cairn exec` on rarer uses of stdio and MPI. See journal/dependencies.md."""
 
-import subprocess
 from pathlib import Path
 
 import pytest
 
-from exec_support import PROGRAMS, Site, preloadable
+from exec_support import Site, compiled, preloadable
 from faults.cluster import Cluster
 
 pytestmark = preloadable
 
 PATCHED = b"01234567size2345time" + b"0123456789" * 98
-
-
-def compiled(site: Site, name: str) -> Path:
-    program = site.folder.with_name(name)
-    subprocess.run([f"mpicc.{site.mpi}", PROGRAMS / f"{name}.c", "-o", program], check=True)
-    return program
 
 
 def run_case(site: Site, case: str, succeeds: bool = True) -> str:

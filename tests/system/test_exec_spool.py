@@ -94,9 +94,19 @@ def hold_the_end(site: Site) -> None:
 
 
 def test_a_checkpoint_that_was_synced_is_waited_for(sites: Sites) -> None:
-    for case in "synced_then_kill", "O_SYNC", "O_SYNC_later", "RWF_SYNC", "synced_by_another":
+    for case in "synced_then_kill", "O_SYNC", "O_SYNC_later", "RWF_SYNC", "synced_by_another", "syncfs":
         run_case(site := sites(case), hold_the_end, False)
         assert site.saved() == [1, 2] and site.files(2) == SECOND, case
+
+
+@pytest.mark.parametrize("spool", ["the site's", "missing"])
+def test_only_a_spool_of_the_jobs_own_lets_it_go_on(sites: Sites, tmp_path: Path, spool: str) -> None:
+    site = sites("unsynced")
+    config = site.cluster.dir / "client.toml"
+    config.write_text(f'spool = "{tmp_path}"\n' + config.read_text())
+    site.env = {"CAIRN_SPOOL": str(tmp_path / spool) if spool == "missing" else ""}
+    assert ("cannot be used" in run_case(site, hold_the_end, False)) == (spool == "missing")
+    assert site.saved() == [1, 2] and site.files(2) == SECOND
 
 
 def test_a_real_checkpoint_is_not_deleted_before_there_is_a_version(sites: Sites) -> None:

@@ -39,15 +39,22 @@ ssize_t transfer_one(const char* call, Way way, int descriptor, const volatile v
 }
 
 /// It is done on return, as the C library's aio_error and aio_return then say.
-int transfer_at_once(const char* call, Way way, aiocb& request) {
+template <class Work>
+int do_at_once(const char* call, aiocb& request, const Work& work) {
   if (const sigevent& event = request.aio_sigevent;
       event.sigev_notify != SIGEV_NONE && (event.sigev_notify != SIGEV_SIGNAL || event.sigev_signo != 0)) {
     return refuse_call(call, request.aio_fildes, "wait with aio_suspend");
   }
-  request.__return_value =
-      transfer_one(call, way, request.aio_fildes, request.aio_buf, request.aio_nbytes, request.aio_offset);
+  request.__return_value = work();
   request.__error_code = request.__return_value < 0 ? errno : 0;
   return 0;
+}
+
+int transfer_at_once(const char* call, Way way, aiocb& request) {
+  return do_at_once(call, request, [&] {
+    return transfer_one(call, way, request.aio_fildes, request.aio_buf, request.aio_nbytes,
+                        request.aio_offset);
+  });
 }
 
 constexpr const char* use_plain_calls = "use read and write";
@@ -98,6 +105,14 @@ AT_OFFSET(read, Way::in, )
 AT_OFFSET(read, Way::in, 64)
 AT_OFFSET(write, Way::out, )
 AT_OFFSET(write, Way::out, 64)
+
+#define AIO_SYNC(name)                                                                      \
+  HOOK(int, name, int kind, aiocb* request) {                                               \
+    if (!is_checkpoint_descriptor(request->aio_fildes)) return REAL(name)(kind, request);   \
+    return do_at_once("aio_fsync", *request, [&] { return ::fsync(request->aio_fildes); }); \
+  }
+AIO_SYNC(aio_fsync)
+AIO_SYNC(aio_fsync64)
 
 // Python uses these.
 #define WITH_FLAGS(name, way)                                                                   \

@@ -10,7 +10,7 @@ namespace cairn::posix {
 namespace {
 
 /// How long the watchers may need to begin the commit of a checkpoint that has ended.
-Millis time_to_settle() { return 2 * short_trial + 4 * LookGaps(running_mpi()->ranks()).idle; }
+Millis time_to_settle() { return 2 * idle_quiet + 4 * LookGaps(running_mpi()->ranks()).idle; }
 
 /// Empty if a meeting or a long call has it, or the job has ended.
 std::unique_lock<JobMutex> lock_within(Millis patience) {

@@ -103,4 +103,6 @@ CASES.update(
     O_SYNC_later=partial(write_alone_then_die, os.O_SYNC, before=lambda: os.close(create("chk.2"))),
     RWF_SYNC=partial(write_alone_then_die, write_flags=os.RWF_SYNC),
     synced_by_another=partial(write_alone_then_die, other_rank=sync_second),
+    syncfs=partial(write_alone_then_die, other_rank=lambda: LIBC.syncfs(os.open("/proc", os.O_RDONLY))),
+    unsynced=write_alone_then_die,
     after_real_files=partial(write_alone_then_die, saves_first=False))

@@ -1,0 +1,152 @@
+"""A program is no worse off under `cairn exec`. See customs.py and folders.py in unchanged/call_cases."""
+
+import shutil
+import sys
+from pathlib import Path
+
+import pytest
+
+from exec_support import PROGRAMS, Site, files_in, preloadable
+from faults.cluster import Cluster
+
+pytestmark = preloadable
+
+CASES = [sys.executable, PROGRAMS / "calls.py"]
+FLAGS = ["--match", "chk*", "--end", "done"]
+
+
+@pytest.fixture
+def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
+    return Site(shared, run, tmp_path / "job")
+
+
+@pytest.mark.parametrize(("case", "fit"), [
+    ("empty_probe", [1]), ("reopened_and_buffered", [1, 2]), ("read_and_buffered", [1, 3]),
+    ("written_over_by_all", [1, 2]), ("reserved", [1]), ("seeks_in_a_shared_stream", [1]),
+    ("keeps_errno", [1]), ("many_files", [1]), ("deleted_file_is_let_go", [1]),
+    ("barrier_in_unlike_threads", [1]), ("deletes_its_marker_first", [1]), ("reads_a_replaced_file", [1, 2])])
+def test_a_correct_program_is_saved(site: Site, tmp_path: Path, case: str, fit: list[int]) -> None:
+    Site(site.cluster, site.run, tmp_path / "plain").launch(2, *CASES, case)
+    site.exec(2, FLAGS, *CASES, case)
+    assert site.fit() == fit and site.files(fit[-1]) == files_in(tmp_path / "plain", "chk")
+
+
+def test_a_collective_write_ends_with_the_whole_size(site: Site) -> None:
+    site.exec(2, FLAGS, *CASES, "appends_by_collective_writes")
+    assert site.files(1) == {"chk": b"".join(bytes([field]) * 100_001 for field in range(20))}
+
+
+def test_nothing_commits_under_a_name_that_has_proved_temporary(site: Site) -> None:
+    site.exec(2, ["--match", "chk*", "--end", "close"], *CASES, "fails_under_a_temporary_name", succeeds=False)
+    assert [site.files(version) for version in site.fit()[1:]] == [{"chk.1": b"whole"}, {"chk.2": b"whole"}]
+
+
+@pytest.mark.parametrize(("case", "end", "words"), [
+    ("stays_open", "done", "ends a second checkpoint"), ("moved_by_a_child", "rename", "cannot rename")])
+def test_an_end_that_cannot_come_stops_the_job(site: Site, case: str, end: str, words: str) -> None:
+    output = site.exec(2, ["--match", "chk*", "--end", end], *CASES, case, succeeds=False)
+    assert words in output and "was given" not in output, output
+
+
+@pytest.mark.parametrize(("case", "words"), [
+    ("reads_only_a_guess", "has not read"), ("copies_the_old_one", "has not read"),
+    ("nothing_matches", "nothing is saved")])
+def test_a_fresh_start_is_no_restart(site: Site, case: str, words: str) -> None:
+    flags = ["--match", "chk", *FLAGS]
+    site.exec(1, flags, *CASES, "reads_only_a_guess")
+    assert words in site.exec(1, flags, *CASES, case, succeeds=False) and site.saved() == [1]
+
+
+@pytest.mark.parametrize("call", ["write", "truncate"])
+def test_a_real_file_is_never_changed(site: Site, call: str) -> None:
+    (site.folder / "chk").write_text("real")
+    assert "in the way" in site.exec(1, FLAGS, *CASES, "changes_a_real_file", call, succeeds=False)
+    assert (site.folder / "chk").read_text() == "real"
+
+
+def test_a_real_file_comes_back_if_no_version_has_replaced_it(site: Site) -> None:
+    (site.folder / "chk.1").write_text("real")
+    site.exec(1, FLAGS, *CASES, "deletes_a_real_file_and_dies", succeeds=False)
+    assert "chk.1" not in site.left()
+    site.exec(1, FLAGS, *CASES, "one_checkpoint")
+    assert (site.folder / "chk.1").read_text() == "real"
+
+
+def test_a_restart_destroys_no_side_file(site: Site, tmp_path: Path) -> None:
+    flags = [*FLAGS, "--also", "*.in"]
+    for name in "old", "new":
+        (tmp_path / name).write_text(name)
+    (link := site.folder / "case.in").symlink_to(tmp_path / "old")
+    site.exec(1, flags, *CASES, "one_checkpoint")
+    link.unlink()
+    link.symlink_to(tmp_path / "new")
+    (site.folder / "later.in").write_text("later")
+    assert "{'case.in': 'old', 'chk': 'whole', 'done': ''}" in site.exec(1, flags, *CASES, "only_restarts")
+    assert files_in(next(site.folder.glob(".*"))) == {"case.in": b"new", "later.in": b"later"}
+
+
+def test_a_side_file_that_was_read_too_early_stops_the_job_once(site: Site) -> None:
+    words = ["sh", "-c", 'cat note && exec "$@"', "sh", *CASES, "only_restarts"]
+    flags = [*FLAGS, "--also", "note", "--also", "typo"]
+    (site.folder / "note").write_text("1")
+    assert '--also "typo" names no file' in site.exec(1, flags, *CASES, "one_checkpoint")
+    (site.folder / "note").write_text("2")
+    assert "was read before MPI_Init" in site.exec(1, flags, *words, succeeds=False)
+    site.exec(1, flags, *words)
+
+
+@pytest.mark.parametrize("is_pruned", [False, True])
+def test_a_restart_can_delete_the_older_checkpoint(site: Site, is_pruned: bool) -> None:
+    site.exec(2, FLAGS, *CASES, "keeps_two")
+    if is_pruned:
+        site.cluster.run("persist", site.run, 2)
+        site.cluster.run("prune", site.run, "--keep-last", 1)
+    assert f"was given {[2] if is_pruned else [1, 2]}" in site.exec(1, FLAGS, *CASES, "keeps_two")
+    assert site.files(4) == {"chk.4/0": b"4"}
+
+
+@pytest.mark.parametrize("cells", [".", "cells"])
+def test_a_restart_follows_a_link_that_has_gone_back(site: Site, cells: str) -> None:
+    site.exec(1, FLAGS, *CASES, "links_the_latest", cells)
+    (site.folder / "latest").unlink()
+    (site.folder / "latest").symlink_to("chk.2")
+    site.exec(1, FLAGS, *CASES, "links_the_latest", cells)
+    assert list(site.files(2).values()) == [b"2"]
+
+
+def test_the_jobs_output_does_not_go_back(site: Site) -> None:
+    with open(site.folder / "output.txt", "a", buffering=1) as output:
+        for case in "one_checkpoint", "only_restarts":
+            print(case, file=output)
+            site.exec(1, [*FLAGS, "--also", "*.txt"], *CASES, case)
+    assert (site.folder / "output.txt").read_text() == "one_checkpoint\nonly_restarts\n"
+
+
+def test_fewer_ranks_may_write_into_the_same_folder(site: Site) -> None:
+    for ranks in 2, 1:
+        site.exec(ranks, FLAGS, *CASES, "one_folder")
+    assert site.fit() == [1, 2] and list(site.files(2)) == ["chk/0"]
+
+
+def test_a_restart_opens_nothing_to_others(site: Site) -> None:
+    flags = ["--match", "out/chk", "--also", "out/chk/note", "--end", "done"]
+    site.exec(1, flags, *CASES, "private_folders")
+    shutil.rmtree(site.folder / "out")
+    assert "['0o710', '0o700', '0o640']" in site.exec(1, flags, *CASES, "private_folders")
+
+
+def test_flags_that_would_mislead_are_refused(site: Site) -> None:
+    def error_of(*flags: str, code: int) -> str:
+        return site.cluster.run("exec", site.run, *FLAGS, *flags, "--", "true", code=code).err
+
+    site.cluster.run("put", site.run, 1, f"chk_1.05={__file__}")
+    assert "gives nothing for {number}" in error_of("--restart", "{number}", code=7)
+    assert "no braces" in error_of("--also", "{a,b}.dat", code=2)
+    site.cluster.run("put", site.run, 2, f"chk000100.3d.hdf5={__file__}")
+    echo = site.cluster.run("exec", site.run, *FLAGS, "--restart", "{number}", "--", "echo", code=4)
+    assert echo.text == "100\n"
+
+
+def test_a_partial_change_long_after_the_commit_leaves_it_fit(site: Site) -> None:
+    assert "cannot change" in site.exec(2, FLAGS, *CASES, "shrinks_later", succeeds=False)
+    assert site.fit() == [1]

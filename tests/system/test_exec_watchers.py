@@ -1,0 +1,109 @@
+"""A checkpoint that has ended commits with no help from the program. See unchanged/call_cases/unmet.py."""
+
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from exec_support import PROGRAMS, Site, compiled, preloadable
+from faults.cluster import Cluster, wait_for
+from support import MiB
+
+pytestmark = preloadable
+
+CASES = [sys.executable, PROGRAMS / "calls.py"]
+FLAGS = ["--match", "chk*", "--end", "done"]
+
+
+@pytest.fixture
+def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
+    return Site(shared, run, tmp_path / "job")
+
+
+def let_pass(site: Site, point: str) -> None:
+    (site.folder / f"{point}.passed").touch()
+
+
+def await_point(site: Site, point: str) -> None:
+    wait_for(point, (site.folder / f"{point}.reached").exists)
+
+
+def prune(site: Site) -> None:
+    for version in site.saved():
+        site.cluster.run("persist", site.run, version)
+    site.cluster.run("prune", site.run, "--keep-last", 1)
+
+
+def start_with_a_version(site: Site) -> None:
+    site.cluster.run("put", site.run, 1, f"chk.1.0={__file__}", "--step", 1)
+
+
+def test_a_late_write_makes_its_version_unfit_and_a_whole_one_follows(site: Site) -> None:
+    def meanwhile() -> None:
+        wait_for("the half version", lambda: site.fit() == [1, 2])
+        prune(site)
+        let_pass(site, "saved")
+        await_point(site, "opened")
+        assert site.fit() == [1]
+        let_pass(site, "opened")
+        wait_for("the whole version", lambda: site.fit() == [1, 3])
+        let_pass(site, "end")
+
+    start_with_a_version(site)
+    site.meanwhile = meanwhile
+    site.exec(2, FLAGS, *CASES, "late_rank")
+    assert site.files(3) == {"chk.2.0": b"early", "chk.2.1": b"late" * MiB}
+    prune(site)
+    assert site.saved() == [3]
+
+
+@pytest.mark.parametrize(("case", "files"), [
+    ("late_slice", {"chk": b"earlylate"}),
+    ("late_file", {"chk.2.0.cells": b"early", "chk.2.1.cells": b"early", "chk.2.particles": b"late"}),
+    ("late_name", {"chk.1": b"whole"}),
+    ("late_note", {"chk.1": b"whole", "note": b"1"})])
+def test_what_comes_before_the_next_meeting_is_saved(site: Site, case: str, files: dict[str, bytes]) -> None:
+    def meanwhile() -> None:
+        wait_for("the first version", site.saved)
+        let_pass(site, "saved")
+
+    site.meanwhile = meanwhile
+    site.exec(2, [*FLAGS, "--also", "note"], *CASES, case)
+    assert site.files(site.fit()[-1]) == files
+    assert (1 in site.fit()) == (case in ("late_name", "late_note"))
+
+
+def test_no_silence_commits_without_a_rank_that_wrote_last_time(site: Site) -> None:
+    def meanwhile() -> None:
+        await_point(site, "slow")
+        time.sleep(7)  # Longer than any wait of the watchers'.
+        assert site.saved() == [1]
+        let_pass(site, "slow")
+
+    site.meanwhile = meanwhile
+    site.exec(2, FLAGS, *CASES, "slow_writer")
+    assert site.saved() == [1, 2] and sorted(site.files(2)) == ["chk.2.0", "chk.2.1"]
+
+
+@pytest.mark.parametrize("way", ["MPI_Abort", "exit", "_exit", "quick_exit", "execl"])
+def test_every_way_out_saves_what_has_ended(site: Site, way: str) -> None:
+    assert "cairn: " not in site.exec(2, FLAGS, *CASES, "leaves_after_end", way, succeeds=None)
+    assert site.fit() == [1, 2] and site.files(2) == {"chk.2.0": b"last", "chk.2.1": b"last"}
+
+
+@pytest.mark.parametrize(("case", "way", "words"), [
+    ("leaves_before_end", "MPI_Abort", "is not saved"), ("leaves_idle", "exit", "nothing is saved")])
+def test_no_way_out_hides_that_something_is_unsaved(site: Site, case: str, way: str, words: str) -> None:
+    assert words in site.exec(2, FLAGS, *CASES, case, way, succeeds=False) and site.code == 4
+
+
+def test_a_signal_handler_may_exit_from_inside_malloc(site: Site) -> None:
+    output = site.exec(1, FLAGS, compiled(site, "leaving_handler"), succeeds=None)
+    assert "allocated" not in output and site.files(1) == {"chk": b"a"}, output
+
+
+@pytest.mark.parametrize("script", ["LD_PRELOAD= /bin/true", "export LD_PRELOAD=; exec /bin/true"])
+def test_a_script_that_drops_the_library_fails(site: Site, script: str) -> None:
+    failed = site.cluster.run("exec", "script", *FLAGS, "--", "sh", "-c", script, code=4)
+    assert "nothing is saved" in failed.err

@@ -1,0 +1,107 @@
+"""Programs that make no meeting after a checkpoint's end."""
+
+import os
+import signal
+import sys
+import time
+from functools import partial
+from pathlib import Path
+
+from call_cases.kit import CASES, LARGE, LIBC, WORLD, case, create, save
+
+
+def compute(point: str) -> None:
+    """Until the test lets it go on."""
+    Path(f"{point}.reached").touch()
+    while not os.path.exists(f"{point}.passed"):
+        time.sleep(0.01)
+
+
+def sign() -> None:
+    Path("done").write_text("")
+
+
+@case
+def late_rank() -> None:
+    step = len([file.read_text() for file in Path().glob("chk.*.0")]) + 1
+    WORLD.Barrier()
+    if WORLD.rank == 0:
+        Path(f"chk.{step}.0").write_text("early")
+        sign()
+    else:
+        compute("saved")
+        with open(f"chk.{step}.1", "wb") as file:
+            compute("opened")
+            file.write(b"late" * LARGE)
+    compute("end")
+
+
+@case
+def late_slice() -> None:
+    if WORLD.rank == 1:
+        compute("saved")
+    os.pwrite(file := create(), [b"early", b"late"][WORLD.rank], 5 * WORLD.rank)
+    os.close(file)
+    if WORLD.rank == 0:
+        sign()
+
+
+@case
+def late_file() -> None:
+    for step in 1, 2:
+        Path(f"chk.{step}.{WORLD.rank}.cells").write_text("early")
+        if WORLD.rank == 0:
+            sign()
+        WORLD.bcast(None)
+        if WORLD.rank == 1:
+            compute("saved")
+            Path(f"chk.{step}.particles").write_text("late")
+        WORLD.Barrier()
+
+
+@case
+def late_name() -> None:
+    if WORLD.rank == 0:
+        Path("chk.w").write_text("whole")
+        sign()
+        compute("saved")
+        os.rename("chk.w", "chk.1")
+
+
+@case
+def late_note() -> None:
+    if WORLD.rank == 0:
+        Path("chk.1").write_text("whole")
+        sign()
+        compute("saved")
+        Path("note").write_text("1")
+
+
+@case
+def slow_writer() -> None:
+    for step in 1, 2:
+        if (step, WORLD.rank) == (2, 1):
+            compute("slow")
+        Path(f"chk.{step}.{WORLD.rank}").write_text("part")
+        if WORLD.rank == 0:
+            sign()
+        WORLD.Barrier()
+
+
+def leave(gives_sign: bool, writes: bool = True) -> None:
+    if writes:
+        save("chk.1")
+        Path(f"chk.2.{WORLD.rank}").write_text("last")
+    WORLD.Barrier()
+    if WORLD.rank == 1:
+        signal.pause()
+    if gives_sign:
+        sign()
+    way = sys.argv[2]
+    if way == "execl":
+        LIBC.execl(b"/bin/true", b"true", None)
+    WORLD.Abort(0) if way == "MPI_Abort" else getattr(LIBC, way)(0)
+
+
+CASES.update(leaves_after_end=partial(leave, True), leaves_before_end=partial(leave, False),
+             leaves_idle=partial(leave, False, False))
