@@ -111,6 +111,12 @@ def test_folders_on_two_hosts(two_hosts: Site, tmp_path: Path) -> None:
     check_restart(two_hosts, FOLDERS, [build(tmp_path, "openmpi", "folders.cpp", "-std=c++17")], "chk1")
 
 
+def test_a_file_that_an_exception_closes_ends_nothing(shared: Cluster, run: str, tmp_path: Path) -> None:
+    site = Site(shared, run, tmp_path / "job")
+    site.exec(1, ["--match", "chk*", "--end", "chk*"], build(tmp_path, "openmpi", "unwinding.cpp"))
+    assert site.saved() == [1]
+
+
 def test_lammps(shared: Cluster, run: str, tmp_path: Path) -> None:
     lammps = ["lmp", "-in", PROGRAMS / "in.melt", "-log", "none", "-screen", "none", "-var", "last"]
     plain = Site(shared, run, tmp_path / "plain")

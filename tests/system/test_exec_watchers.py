@@ -29,6 +29,14 @@ def await_point(site: Site, point: str) -> None:
     wait_for(point, (site.folder / f"{point}.reached").exists)
 
 
+def hold_until_saved(site: Site) -> None:
+    def meanwhile() -> None:
+        wait_for("the first version", site.saved)
+        let_pass(site, "saved")
+
+    site.meanwhile = meanwhile
+
+
 def prune(site: Site) -> None:
     for version in site.saved():
         site.cluster.run("persist", site.run, version)
@@ -64,14 +72,41 @@ def test_a_late_write_makes_its_version_unfit_and_a_whole_one_follows(site: Site
     ("late_name", {"chk.1": b"whole"}),
     ("late_note", {"chk.1": b"whole", "note": b"1"})])
 def test_what_comes_before_the_next_meeting_is_saved(site: Site, case: str, files: dict[str, bytes]) -> None:
-    def meanwhile() -> None:
-        wait_for("the first version", site.saved)
-        let_pass(site, "saved")
-
-    site.meanwhile = meanwhile
+    hold_until_saved(site)
     site.exec(2, [*FLAGS, "--also", "note"], *CASES, case)
     assert site.files(site.fit()[-1]) == files
     assert (1 in site.fit()) == (case in ("late_name", "late_note"))
+
+
+def test_a_slow_ranks_end_file_is_late_too(site: Site) -> None:
+    hold_until_saved(site)
+    site.exec(2, ["--match", "chk*", "--end", "chk.end.*"], *CASES, "late_end_file")
+    assert site.fit() == [2] and len(site.files(2)) == 4
+
+
+@pytest.mark.parametrize(("case", "versions"), [
+    ("next_has_another_name", [{"chk.100": b"whole"}, {"chk.final": b"whole"}]),
+    ("prepares_the_next", [{"chk": b"1", "note": b"1"}])])
+def test_the_next_checkpoint_is_not_late(site: Site, case: str, versions: list[dict[str, bytes]]) -> None:
+    hold_until_saved(site)
+    site.exec(1, ["--match", "chk", *FLAGS, "--also", "note"], *CASES, case)
+    assert [site.files(version) for version in site.fit()] == versions
+
+
+def test_a_file_that_a_prune_has_taken_is_not_there(site: Site) -> None:
+    def meanwhile() -> None:
+        await_point(site, "saved")
+        prune(site)
+        let_pass(site, "saved")
+
+    site.meanwhile = meanwhile
+    site.exec(1, FLAGS, *CASES, "reads_a_pruned_file")
+    assert site.saved() == [2, 3]
+
+
+def test_a_failing_exit_saves_no_file_that_has_shrunk(site: Site) -> None:
+    output = site.exec(1, ["--match", "chk", "--end", "chk"], *CASES, "closes_half_and_aborts", succeeds=False)
+    assert "smaller than the last" in output and site.saved() == [1] and site.code == 9
 
 
 def test_no_silence_commits_without_a_rank_that_wrote_last_time(site: Site) -> None:

@@ -109,6 +109,7 @@ std::optional<std::string> Watcher::save_before_exit(int status, Millis patience
       const bool is_unsaved =
           has_ended_checkpoint(job) || (status == 0 && (job.draft->has_bytes() || job.some_unsaved));
       const bool is_settled = !is_unsaved && (status != 0 || last_meeting_ > asked);
+      job.is_failing = status != 0;
       job.is_leaving = !is_settled && !is_over && !all_leave && !job.stubs.has(Mark::left, 0);
       if (!job.is_leaving) {
         if (has_left_ = exit_ != Exit::begins && exit_ != Exit::if_possible; has_left_)
@@ -171,8 +172,7 @@ void await_watchers() {
     const std::lock_guard lock(job_mutex());
     if (!job_runs()) return;
     const Job& job = current_job();
-    if (!job.signs.ended_own_files || job.has_been_late || !job.last.writers_are_known || !job.seldom_meets())
-      return;
+    if (!job.signs.ended_own_files || job.has_been_late || !job.last.part || !job.seldom_meets()) return;
   }
 }
 

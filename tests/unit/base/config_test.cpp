@@ -214,6 +214,11 @@ TEST_F(Config, AFileThatNamesNoClusterGetsTheUpgradeStep) {
   }
 }
 
+TEST_F(Config, ASpoolThatIsOffIsNoFolder) {
+  const std::string text = to_toml(load_client_config(file_with(cluster_text)));
+  EXPECT_EQ(load_client_config(file_with("spool = 'off'\n" + text)).spool.folder, "");
+}
+
 TEST_F(Config, AClientsBadNodeNamesItsLine) {
   const fs::path file = file_with("secret = 's'\nnodes = [\n'a:1',\n'b:1',\n'a:1',\n'd:1']");
   EXPECT_THAT(complaint(load_client_config, file), HasSubstr("line 5: nodes: a:1 is listed twice"));

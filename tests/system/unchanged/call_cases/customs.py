@@ -150,6 +150,9 @@ def deletes_its_marker_first() -> None:
     if WORLD.rank == 0:
         os.close(create("done"))
         os.remove("done")
+        marker = create("done")
+        os.remove("done")
+        os.close(marker)
     WORLD.Barrier()
     save("chk.dust")
 

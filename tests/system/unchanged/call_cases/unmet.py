@@ -88,6 +88,51 @@ def slow_writer() -> None:
         WORLD.Barrier()
 
 
+@case
+def late_end_file() -> None:
+    Path(f"chk.cells.{WORLD.rank}").write_text("early")
+    if WORLD.rank == 1:
+        compute("saved")
+    Path(f"chk.end.{WORLD.rank}").write_text("last")
+
+
+@case
+def next_has_another_name() -> None:
+    for name in "chk.100", "chk.final":
+        Path(name).write_text("whole")
+        sign()
+        compute("saved")
+
+
+@case
+def prepares_the_next() -> None:
+    for name in "note", "chk":
+        Path(name).write_text("1")
+    sign()
+    compute("saved")
+    Path("note").write_text("2")
+    os.rename("chk", "chk.1")
+
+
+@case
+def reads_a_pruned_file() -> None:
+    save("chk.a")
+    save("chk.b")
+    compute("saved")
+    try:
+        open("chk.a")
+    except FileNotFoundError:
+        save("chk.a")
+
+
+@case
+def closes_half_and_aborts() -> None:
+    for text in "whole", "half":
+        WORLD.Barrier()
+        Path("chk").write_text(text)
+    WORLD.Abort(9)
+
+
 def leave(gives_sign: bool, writes: bool = True) -> None:
     if writes:
         save("chk.1")
