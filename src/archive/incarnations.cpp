@@ -1,5 +1,8 @@
 #include "archive/incarnations.hpp"
 
+#include <ranges>
+#include <set>
+
 #include "archive/log_format.hpp"
 #include "archive/names.hpp"
 #include "base/result.hpp"
@@ -10,6 +13,9 @@ namespace {
 constexpr std::uint64_t entries_per_name = 8;
 constexpr std::string_view head_suffix = ".head";
 constexpr std::string_view seen_suffix = ".seen";
+constexpr std::string_view bulletin_suffix = ".bulletin";
+
+std::string unserved_name(Incarnation incarnation) { return reservation_name(incarnation) + ".unserved"; }
 
 // The first name has no position. Release 0.3.0 used it for every entry.
 std::string renewed_name(Incarnation incarnation, std::uint64_t position, std::string_view suffix) {
@@ -31,11 +37,28 @@ void renew(Archive& archive, Incarnation incarnation, std::uint64_t position, st
   archive.put(renewed_name(incarnation, position, suffix), {Buffer::copy_of(bytes_of(bytes))}, patience);
   if (position % entries_per_name != 0) return;
   (void)attempt([&] {
+    std::set<std::uint64_t> bulletins;
     for (const std::string& name : archive.list(reservation_name(incarnation), patience)) {
+      if (const auto written = position_in(name, incarnation, bulletin_suffix)) bulletins.insert(*written);
       if (position_in(name, incarnation, suffix).value_or(position) + entries_per_name < position)
         archive.remove(name, patience);
     }
+    for (const std::uint64_t old : bulletins | std::views::reverse | std::views::drop(1)) {
+      if (old + entries_per_name < position)
+        archive.remove(renewed_name(incarnation, old, bulletin_suffix), patience);
+    }
   });
+}
+
+std::optional<NumberedEntry> read_copy(Archive& archive, const std::string& name, const Patience& patience) {
+  const auto bytes = archive.get(name, patience);
+  if (!bytes) return std::nullopt;
+  try {
+    const std::uint64_t position = stated_position(*bytes);
+    return NumberedEntry{position, decode_log_entry(position, *bytes)};
+  } catch (const Corrupt&) {
+    return std::nullopt;
+  }
 }
 
 }  // namespace
@@ -56,6 +79,8 @@ Incarnations list_incarnations(Archive& archive, const Patience& patience) {
     listed.reserved = std::max(listed.reserved, number);
     if (const auto position = position_in(name, number, head_suffix))
       listed.heads[number] = std::max(listed.heads[number], *position);
+    if (const auto position = position_in(name, number, bulletin_suffix))
+      listed.bulletins[number] = std::max(listed.bulletins[number], *position);
   }
   return listed;
 }
@@ -66,14 +91,7 @@ std::optional<NumberedEntry> read_head(Archive& archive, const Incarnations& lis
   const auto known = listed.heads.find(incarnation);
   const std::uint64_t last =
       known != listed.heads.end() ? known->second : std::max<std::uint64_t>(end, 1) - 1;
-  const auto bytes = archive.get(head_name(incarnation, last), patience);
-  if (!bytes) return std::nullopt;
-  try {
-    const std::uint64_t position = stated_position(*bytes);
-    return NumberedEntry{position, decode_log_entry(position, *bytes)};
-  } catch (const Corrupt&) {
-    return std::nullopt;
-  }
+  return read_copy(archive, head_name(incarnation, last), patience);
 }
 
 void write_head(Archive& archive, const NumberedEntry& latest, const Patience& patience) {
@@ -86,9 +104,38 @@ void write_head(Archive& archive, const NumberedEntry& latest, const Patience& p
 }
 
 bool head_is_lost(Archive& archive, Incarnation incarnation, const Patience& patience) {
-  Incarnations listed = list_incarnations(archive, patience);
-  const auto head = read_head(archive, listed, incarnation, 0, patience);
-  return !head || head->position == listed.heads[incarnation] + entries_per_name;
+  // A writer may move on to the next name between the listing and the read.
+  for (std::optional<std::uint64_t> tried;;) {
+    Incarnations listed = list_incarnations(archive, patience);
+    const auto head = read_head(archive, listed, incarnation, 0, patience);
+    const std::uint64_t latest = listed.heads[incarnation];
+    if (head ? head->position != latest + entries_per_name
+             : archive.size_of(unserved_name(incarnation), patience).has_value())
+      return false;
+    if (std::exchange(tried, latest) == latest) return true;
+  }
+}
+
+void set_unserved(Archive& archive, Incarnation incarnation, bool unserved, const Patience& patience) {
+  if (!unserved) return archive.remove(unserved_name(incarnation), patience);
+  archive.put(unserved_name(incarnation), {Buffer::copy_of(bytes_of("\n"))}, patience);
+}
+
+void write_bulletin(Archive& archive, const NumberedEntry& news, const Patience& patience) {
+  archive.put(renewed_name(news.entry.incarnation, news.position, bulletin_suffix),
+              {Buffer::copy_of(bytes_of(encode_log_entry(news.position, news.entry)))}, patience);
+}
+
+std::optional<NumberedEntry> read_bulletin(Archive& archive, const Incarnations& listed,
+                                           Incarnation incarnation, const Patience& patience) {
+  const auto latest = listed.bulletins.find(incarnation);
+  if (latest == listed.bulletins.end()) return std::nullopt;
+  auto news = attempt([&] {
+    return read_copy(archive, renewed_name(incarnation, latest->second, bulletin_suffix), patience);
+  });
+  // Nothing renews an idle cluster's.
+  if (!news.ok() && in_cold_storage(news.failure())) return std::nullopt;
+  return std::move(news.value());
 }
 
 void renew_reservation(Archive& archive, Incarnation incarnation, std::uint64_t position,

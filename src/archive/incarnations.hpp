@@ -12,8 +12,9 @@ namespace cairn::archive {
 
 /// What a listing shows.
 struct Incarnations {
-  Incarnation reserved = 0;                    ///< The highest, or 0.
-  std::map<Incarnation, std::uint64_t> heads;  ///< A position for which head_name gives the latest.
+  Incarnation reserved = 0;                        ///< The highest, or 0.
+  std::map<Incarnation, std::uint64_t> heads;      ///< A position for which head_name gives the latest.
+  std::map<Incarnation, std::uint64_t> bulletins;  ///< The position in the name of each one's latest.
 
   Incarnation with_head() const { return heads.empty() ? 0 : heads.rbegin()->first; }
 };
@@ -31,6 +32,14 @@ std::optional<NumberedEntry> read_head(Archive& archive, const Incarnations& lis
 void write_head(Archive& archive, const NumberedEntry& latest, const Patience& patience);
 /// Whether the latest head that it wrote is gone or damaged. Its last entries may then be gone too.
 bool head_is_lost(Archive& archive, Incarnation incarnation, const Patience& patience);
+/// Leaves or removes a sign that the incarnation has logged nothing but its founding, so that a head which it
+/// never wrote does not pass for lost.
+void set_unserved(Archive& archive, Incarnation incarnation, bool unserved, const Patience& patience);
+/// A bulletin says what the log has yet to get, and replaces the one before. Its position is the log's end.
+void write_bulletin(Archive& archive, const NumberedEntry& news, const Patience& patience);
+/// Empty if there is none, or it is damaged.
+std::optional<NumberedEntry> read_bulletin(Archive& archive, const Incarnations& listed,
+                                           Incarnation incarnation, const Patience& patience);
 /// Leaves an object as young as the entry at that position, which shows the number as taken.
 void renew_reservation(Archive& archive, Incarnation incarnation, std::uint64_t position,
                        const Patience& patience);

@@ -233,6 +233,12 @@ class Work : public std::enable_shared_from_this<Work> {
     return {};
   }
 
+  Step step(const commit::BulletinTask& task) {
+    if (!archive_answers()) return failed(Errc::unavailable, "the archive does not answer");
+    world_.oracle.announced(task.incarnation, task.payload);
+    return TaskResult{};
+  }
+
   // Nothing purges the simulated log.
   static Step step(const commit::AuditTask&) { return TaskResult{}; }
 

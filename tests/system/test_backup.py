@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, ROOT, Cluster, wait_for
-from support import REFUSED, KiB, MiB, Start, block, check, content, info, put, put_cold, wait_state
+from support import REFUSED, KiB, MiB, Start, block, check, content, info, largest, put, put_cold, wait_state
 
 NODES = (0, 1, 2, 3)
 SIZE = 100 * KiB
@@ -161,3 +161,57 @@ def test_a_copy_that_a_prune_overtook_loses_no_pack(cluster: Cluster, archive: P
 
     put_cold(cluster, "r", 3, SIZE)
     wait_for("the sweep", lambda: not any(pack.exists() for pack in first))
+
+
+def test_the_check_of_a_copy_covers_every_version_and_the_latest_head(cluster: Cluster, archive: Path,
+                                                                      copy: Path) -> None:
+    before = packs(archive)
+    put_cold(cluster, "s", 1, SIZE)
+    oldest = largest(packs(archive) - before).relative_to(archive)
+    for version in range(2, 9):
+        put(cluster, "s", version, KiB)
+        cluster.run("persist", "s", version)
+    cluster.down()
+    back_up(cluster, archive, copy)
+    assert len(cluster.json("verify", "--archive", copy)) == 9
+    (copy / oldest).unlink()
+    assert "version 1 of s" in cluster.run("verify", "--archive", copy, code=1).err
+    cluster.run("verify", "r", "--archive", copy)
+    # As if the copy had listed the heads before the last one was written.
+    max(copy.glob("incarnations/*.head"), key=lambda head: head.stem).unlink()
+    assert "copy again" in cluster.run("verify", "r", "--archive", copy, code=1).err
+    back_up(cluster, archive, copy)
+
+
+def test_half_of_the_folders_go_on_in_a_backup_from_before_a_recovery(cluster: Cluster, archive: Path,
+                                                                      copy: Path) -> None:
+    cluster.wipe(*NODES)
+    back_up(cluster, archive, copy)
+    cluster.up(code=None)
+    cluster.run("recover", "--yes")
+    cluster.wait_healthy()
+    put(cluster, "r", 2, SIZE)
+    cluster.run("persist", "r", 2)
+    cluster.down()
+    cluster.wipe(0, 1)
+    turn_to(cluster, archive, copy)
+    wait_for("the nodes to start", lambda: cluster.run("recover", "--yes", code=None).code == 0)
+    cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+    cluster.run("recover", "--older-archive")
+    cluster.run("persist", "r", 2)
+    check_alone(cluster, copy, 2)
+
+
+def test_a_staged_heir_is_drained_again_without_its_base(cluster: Cluster, archive: Path, copy: Path) -> None:
+    with cluster.paused(*NODES):
+        back_up(cluster, archive, copy)
+    put_cold(cluster, "s", 1, SIZE)
+    cluster.run("put", "s", 2, block(cluster, "more", b"x"), "--base", 1)
+    for command in ("persist", "evict", "stage"):
+        cluster.run(command, "s", 2)
+    cluster.down()
+    turn_to(cluster, archive, copy)
+    cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+    cluster.run("recover", "--older-archive")
+    cluster.run("persist", "s", 2)
+    assert cluster.run("get", "s", 2, "data", "--archive", copy).out == content("s", 1, SIZE)

@@ -65,11 +65,6 @@ void tell_spared(const Run& run, const Retention& rule) {
       left.value()));
 }
 
-void tell_unless_logged(const Run& run) {
-  if (!client::RunHandle::of(run).context->session.await_logged(2s))
-    tell("the rule is in force, but would be lost with the buffer until it has reached the archive");
-}
-
 Json json_of_rule(const Retention& rule) {
   Json json{{"keep_last", rule.keep_last}, {"keep_every", rule.keep_every}};
   if (rule.keep_within > 0ms) json["keep_within_s"] = std::chrono::duration<double>(rule.keep_within).count();
@@ -84,7 +79,6 @@ void retain(const Arguments& arguments) {
   const std::optional<Retention> rule = with_progress("asking", [&] {
     if (!wanted && !arguments.has("--all")) return run.retention();
     run.set_retention(wanted);
-    tell_unless_logged(run);
     return wanted;
   });
   if (wanted) tell_spared(run, *wanted);

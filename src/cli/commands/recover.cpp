@@ -41,6 +41,34 @@ bool end_doubts(const Arguments& arguments) {
   return true;
 }
 
+void print_report(const RecoverReport& report, bool as_json) {
+  if (!report.log_gap.empty()) {
+    tell(fmt::format(
+        "{}. Versions whose records went with those entries are gone. Others are "
+        "marked unfit, or pinned, where such a mark may have been lost; check them with `cairn ls`. "
+        "Then `cairn recover --accept-gap` lets a run that is not known count as new",
+        report.log_gap));
+  }
+  if (!report.unknown.empty()) tell(report.unknown);
+
+  if (as_json) {
+    Json lost = Json::array();
+    for (const auto& [run, version] : report.lost) lost.push_back({{"run", run}, {"version", version}});
+    return print_json({{"rebuilt_catalog", report.rebuilt_catalog},
+                       {"kept_versions", report.kept_versions},
+                       {"lost", lost},
+                       {"log_gap", report.log_gap},
+                       {"unknown", report.unknown}});
+  }
+  if (!report.rebuilt_catalog && report.lost.empty() && report.unknown.empty())
+    return print_line("Nothing to recover.");
+  for (const auto& [run, version] : report.lost)
+    print_line("lost: version {} of {}", version, printable(run));
+  print_line("{}Versions kept: {}. Versions lost: {}{}.",
+             report.rebuilt_catalog ? "Rebuilt the catalog. " : "", report.kept_versions,
+             report.unknown.empty() ? "" : "not known, but at least ", report.lost.size());
+}
+
 void recover(const Arguments& arguments) {
   if (arguments.has("--older-archive")) return take_older_archive(arguments);
   if (!arguments.has("--yes")) {
@@ -60,31 +88,9 @@ void recover(const Arguments& arguments) {
                            arguments.has("--disks-gone"));
   });
   end_doubts(arguments);
-  if (!report.log_gap.empty()) {
-    tell(fmt::format(
-        "{}. Versions whose records went with those entries are gone. Others are "
-        "marked unfit, or pinned, where such a mark may have been lost; check them with `cairn ls`. "
-        "Then `cairn recover --accept-gap` lets a run that is not known count as new",
-        report.log_gap));
-  }
-  if (!report.unknown.empty()) tell(report.unknown);
-
-  if (arguments.has("--json")) {
-    Json lost = Json::array();
-    for (const auto& [run, version] : report.lost) lost.push_back({{"run", run}, {"version", version}});
-    return print_json({{"rebuilt_catalog", report.rebuilt_catalog},
-                       {"kept_versions", report.kept_versions},
-                       {"lost", lost},
-                       {"log_gap", report.log_gap},
-                       {"unknown", report.unknown}});
-  }
-  if (!report.rebuilt_catalog && report.lost.empty() && report.unknown.empty())
-    return print_line("Nothing to recover.");
-  for (const auto& [run, version] : report.lost)
-    print_line("lost: version {} of {}", version, printable(run));
-  print_line("{}Versions kept: {}. Versions lost: {}{}.",
-             report.rebuilt_catalog ? "Rebuilt the catalog. " : "", report.kept_versions,
-             report.unknown.empty() ? "" : "not known, but at least ", report.lost.size());
+  print_report(report, arguments.has("--json"));
+  flush_out();
+  client::confirm_report(session, {5s});
 }
 
 }  // namespace

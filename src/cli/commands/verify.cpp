@@ -6,26 +6,62 @@
 namespace cairn::cli {
 namespace {
 
-void verify(const Arguments& arguments) {
-  const TimeLimit limit(arguments.timeout(), "not every checksum has been checked");
-  const Target target = find_target(arguments);
+void print_findings(const Target& target, const VerifyReport& report) {
+  print_line("{}: {} segments; {} bad shards in the buffer, {} bad segments in the archive, {} unreadable",
+             target.label(), report.segments, report.bad_shards, report.bad_archive_segments,
+             report.unreadable_segments);
+}
+
+Json json_of_findings(const Target& target, const VerifyReport& report) {
+  return {{"version", target.version},
+          {"segments", report.segments},
+          {"bad_shards", report.bad_shards},
+          {"bad_archive_segments", report.bad_archive_segments},
+          {"unreadable_segments", report.unreadable_segments}};
+}
+
+/// Throws Corrupt on any damage, after it has shown the report.
+void verify_one(const Target& target, const std::function<void(const Target&, const VerifyReport&)>& show) {
   const VerifyReport report =
       with_progress("verifying " + target.label(), [&] { return target.run.verify(target.version); });
-  if (arguments.has("--json")) {
-    print_json({{"version", target.version},
-                {"segments", report.segments},
-                {"bad_shards", report.bad_shards},
-                {"bad_archive_segments", report.bad_archive_segments},
-                {"unreadable_segments", report.unreadable_segments}});
-  } else {
-    print_line("{}: {} segments; {} bad shards in the buffer, {} bad segments in the archive, {} unreadable",
-               target.label(), report.segments, report.bad_shards, report.bad_archive_segments,
-               report.unreadable_segments);
-  }
+  show(target, report);
   if (report.unreadable_segments > 0) fail(Errc::corrupt, "part of {} has no good copy", target.label());
   if (report.bad_shards + report.bad_archive_segments > 0) {
     fail(Errc::corrupt, "{} is damaged, but every byte can still be read", target.label());
   }
+}
+
+void verify_all(const Arguments& arguments) {
+  const Store store = connect(arguments);
+  Json all = Json::array();
+  const auto show = [&](const Target& target, const VerifyReport& report) {
+    if (!arguments.has("--json")) return print_findings(target, report);
+    all.emplace_back(json_of_findings(target, report))["run"] = target.run.name();
+  };
+  std::size_t failed = 0;
+  for (const std::string& name : arguments.has("RUN") ? arguments.all("RUN") : store.runs()) {
+    const Run run = store.run(name);
+    for (const VersionInfo& info : run.versions()) {
+      if (info.state != State::committed && info.state != State::persisted) continue;
+      const Target target{run, info.version};
+      const auto verified = attempt([&] { verify_one(target, show); });
+      // It has been pruned meanwhile.
+      if (verified.ok() || verified.code() == Errc::not_found) continue;
+      if (verified.code() != Errc::corrupt && verified.code() != Errc::lost) raise(verified.failure());
+      tell(verified.failure().message);
+      ++failed;
+    }
+  }
+  if (arguments.has("--json")) print_json(all);
+  if (failed > 0) fail(Errc::corrupt, "{} of the versions did not pass", failed);
+}
+
+void verify(const Arguments& arguments) {
+  const TimeLimit limit(arguments.timeout(), "not every checksum has been checked");
+  if (!arguments.has("VERSION")) return verify_all(arguments);
+  verify_one(find_target(arguments), [&](const Target& target, const VerifyReport& report) {
+    arguments.has("--json") ? print_json(json_of_findings(target, report)) : print_findings(target, report);
+  });
 }
 
 }  // namespace
@@ -33,12 +69,12 @@ void verify(const Arguments& arguments) {
 Command verify_command() {
   return {"verify",
           "Check a version's checksums and parity in both tiers; exit 1 on any damage",
-          {run_parameter,
-           version_parameter,
+          {{"[RUN]", "The run's name [every run]"},
+           {"[VERSION]", "An ID, step:N, newest or restart [every version]"},
            json_parameter,
            archive_parameter,
            {"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
-          {"cairn verify supernova newest", "cairn verify supernova 7 --archive /lustre/cairn"},
+          {"cairn verify supernova newest", "cairn verify --archive /backup/cairn"},
           verify};
 }
 

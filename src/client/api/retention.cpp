@@ -29,8 +29,11 @@ PruneReport Run::prune(const Retention& rule, bool dry_run) const {
     std::ranges::copy(plan.prune.pruned, std::back_inserter(report.pruned));
     std::ranges::move(plan.prune.spared, std::back_inserter(report.spared));
     from = plan.next_id;
-    if (from == 0) return report;
+    if (from == 0) break;
   }
+  if (!dry_run && !report.pruned.empty())
+    context.session.confirm_logged("the prune", {.run = name(), .prunes = true});
+  return report;
 }
 
 void Run::set_retention(const std::optional<Retention>& rule) const {
@@ -39,8 +42,9 @@ void Run::set_retention(const std::optional<Retention>& rule) const {
   for (commit::Rule now = context.ask(query::GetRule{name()}).rule;;) {
     const commit::Rule wanted{rule, now.revision + 1};
     now = context.ask(query::SetRule{name(), wanted}).rule;
-    if (now.revision >= wanted.revision && now.keep == rule) return;
+    if (now.revision >= wanted.revision && now.keep == rule) break;
   }
+  context.session.confirm_logged("the rule", {.run = name()});
 }
 
 std::optional<Retention> Run::retention() const {

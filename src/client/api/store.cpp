@@ -82,6 +82,10 @@ ClusterStatus Store::status(const StatusOptions& options) const {
   return client::survey_cluster(context_->session, options);
 }
 
-RecoverReport Store::recover() const { return client::recover(context_->session, context_->patience()); }
+RecoverReport Store::recover() const {
+  RecoverReport report = client::recover(context_->session, context_->patience());
+  client::confirm_report(context_->session, context_->patience());
+  return report;
+}
 
 }  // namespace cairn

@@ -80,7 +80,12 @@ Status BareArchive::check_log(Millis timeout) {
   catch_up(true, patience(timeout));
   look_beyond_log(patience(timeout));
   const std::lock_guard lock(mutex_);
-  return remains_.gap ? Status{Errc::corrupt, remains_.gap->describe()} : Status{};
+  if (remains_.gap) return {Errc::corrupt, remains_.gap->describe()};
+  if (remains_.unlogged.log_has_its_end || remains_.lasting.empty()) return {};
+  return {
+      Errc::corrupt,
+      "the archive's incarnations/ lacks the log's latest head, so a recovery would not trust its rules and "
+      "credentials; if it is a backup, copy again"};
 }
 
 std::future<Result<Buffer>> BareArchive::in_background(std::function<Buffer()> read) {

@@ -22,7 +22,7 @@ class BareArchive {
   /// Answers as a cluster would that had been recovered from the log as it is now. Throws the answer's
   /// failure, and Refused for a query that needs a cluster.
   commit::Answer ask(const commit::Query& query, Millis timeout);
-  /// Corrupt if the log has a gap that no cluster has mended.
+  /// Corrupt if the log has a gap that no cluster has mended, or may have lost its end.
   Status check_log(Millis timeout);
   /// Starts to read whole frames. The result is NotFound or Corrupt if the archive lacks them.
   std::future<Result<Buffer>> start(const format::FrameRef& range, Millis timeout);

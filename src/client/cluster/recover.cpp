@@ -18,11 +18,11 @@ NodeId first_to_answer(Links& links, Retry& retry) {
   }
 }
 
-Incarnation require_disks(Links& links, Retry& retry, bool gone) {
+void require_disks(Links& links, Retry& retry, bool gone) {
   for (;;) {
     auto reply =
         await(links.start(first_to_answer(links, retry), Lane::small, RequireDisks{gone}, {30s, 2s}));
-    if (reply.ok()) return reply.value().incarnation;
+    if (reply.ok()) return;
     retry.again(reply.failure());
   }
 }
@@ -34,15 +34,9 @@ void admit_blank_folders(Links& links) {
     links.call(node, Lane::small, protocol::Recover{}, {10s, 2s}, [](const Result<protocol::Recovered>&) {});
 }
 
-void report_new_catalog(const commit::Health& health, RecoverReport& report) {
-  report.rebuilt_catalog = true;
-  report.log_gap = health.log.founded_over_gap;
-  report.unknown =
-      "the new catalog has what the running nodes and the archive know. Later versions, pins, unfit "
-      "marks and prunes may be missing without being listed; check each run with `cairn ls` before you "
-      "restart or prune. Retention rules, fences and credentials may be gone or out of date; check "
-      "`cairn retain` and `cairn credential list`";
-  if (!health.log.left_behind.empty()) report.unknown += ". Not taken in: " + health.log.left_behind;
+void confirm_report(Session& session, const Patience& patience) {
+  // If this fails, the next recovery only repeats the report.
+  (void)attempt([&] { return session.ask(commit::query::GoOn{.reported = true}, patience); });
 }
 
 RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped,
@@ -50,7 +44,7 @@ RecoverReport recover(Session& session, const Patience& patience, const std::set
   session.require_cluster("recovering");
   Links& links = session.links;
   Retry retry(patience);
-  const Incarnation before = require_disks(links, retry, disks_gone);
+  require_disks(links, retry, disks_gone);
   // The old catalog may serve between two tries, so only the first may replace it.
   for (Status first;;) {
     using Try = protocol::Recover::Try;
@@ -69,17 +63,6 @@ RecoverReport recover(Session& session, const Patience& patience, const std::set
     auto [report, lost] = std::move(reply.value());
     for (const auto& [run, versions] : lost) {
       for (const VersionId version : versions) report.lost.emplace_back(run, version);
-    }
-    // The node of an earlier try may have died with its report.
-    if (!first.ok() && !report.rebuilt_catalog) {
-      const commit::Health health = session.ask(commit::query::Health{}, patience).health;
-      if (links.map()->stamp.term >> 32 > before) {
-        report_new_catalog(health, report);
-      } else {
-        report.unknown =
-            "a try was cut short, and may have given up versions that are not listed; check each run with "
-            "`cairn ls`";
-      }
     }
     return report;
   }

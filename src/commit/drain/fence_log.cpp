@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "commit/drain/bulletin.hpp"
+
 namespace cairn::commit {
 namespace {
 
@@ -18,6 +20,7 @@ void FenceLog::advance() {
 bool FenceLog::wants_entry() const {
   const Ledger& ledger = state_.ledger;
   if (ledger.unlogged_fences().empty()) return false;
+  if (ledger.unlogged_fences().size() > Bulletin::most_fences) return true;
   const bool version_coming =
       !ledger.unpersisted().empty() || !ledger.run(ledger.unlogged_fences().begin()->first).open.empty();
   return state_.now - all_logged_at_ >= (version_coming ? longest_wait_for_version : longest_wait);

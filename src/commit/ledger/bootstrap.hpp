@@ -69,6 +69,7 @@ struct Remains {
   std::optional<Newcomer> newcomer;
   Incarnation void_below = 0;
   std::set<Incarnation> last_writers;  ///< Of the last entry with records, and of those after it.
+  LogPayload bulletin;  ///< The latest of theirs, unless the adopted records are a later catalog's.
 
   Settled settled() const;
   /// Whether the log has that lasting key, and has lost no later change to it.

@@ -37,13 +37,21 @@ Usage committed_usage(const Ledger& ledger, const Ledger::Run& run) {
   return usage;
 }
 
-Usage committed_usage(const Ledger& ledger, const Quota& quota) {
-  const auto [sum, fresh] = ledger.quota_sums().try_emplace(quota.prefix);
+void for_runs_under(const Ledger& ledger, const Quota& quota,
+                    const std::function<void(const std::string&)>& visit) {
   for (auto run = ledger.runs().lower_bound(quota.prefix);
-       fresh && run != ledger.runs().end() && run->first.starts_with(quota.prefix); ++run) {
-    if (covers(quota.prefix, run->first)) add(sum->second, committed_usage(ledger, run->second));
+       run != ledger.runs().end() && run->first.starts_with(quota.prefix); ++run) {
+    if (covers(quota.prefix, run->first)) visit(run->first);
   }
-  return sum->second;
+}
+
+Usage committed_usage(const Ledger& ledger, const Quota& quota) {
+  const auto [entry, fresh] = ledger.quota_sums().try_emplace(quota.prefix);
+  Usage& sum = entry->second;
+  if (fresh)
+    for_runs_under(ledger, quota,
+                   [&](const std::string& run) { add(sum, committed_usage(ledger, ledger.run(run))); });
+  return sum;
 }
 
 std::vector<const Quota*> quotas_over(const Ledger& ledger, const std::string& run) {

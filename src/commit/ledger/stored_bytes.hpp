@@ -10,5 +10,7 @@ Usage committed_usage(const Ledger& ledger, const Ledger::Run& run);
 Usage committed_usage(const Ledger& ledger, const Quota& quota);
 
 std::vector<const Quota*> quotas_over(const Ledger& ledger, const std::string& run);
+void for_runs_under(const Ledger& ledger, const Quota& quota,
+                    const std::function<void(const std::string&)>& visit);
 
 }  // namespace cairn::commit

@@ -24,9 +24,10 @@ std::optional<ArchiveLoss> loss_from(const Ledger& ledger, const Record& record,
   return loss;
 }
 
-// What can never be uploaded must not take the buffer's room for ever, so it stays only for a restart.
+// What can never be uploaded must not take the buffer's room for ever, so it stays only for a restart or a
+// pin.
 bool is_worth_keeping(const Ledger& ledger, const Record& record) {
-  if (record.loss->outlook == Outlook::draining) return true;
+  if (record.loss->outlook == Outlook::draining || record.pinned) return true;
   const Record* whole = newest_fit(ledger, ledger.run(record.run), &Record::archived);
   return !record.unfit && (whole == nullptr || whole->version < record.version);
 }

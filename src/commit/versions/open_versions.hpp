@@ -42,6 +42,7 @@ struct OpenVersion {
   std::optional<Quota> quota;  ///< The one that blocks it, if any does.
   bool blocked = false;
   bool may_be_part = false;      ///< See unmarked_ranks.hpp.
+  bool awaits_prunes = false;    ///< It commits once a rule has made room for it in an archive quota.
   bool drain_lags = false;       ///< When it opened, half of the buffer was waiting for the drain.
   bool in_turn = false;          ///< It has stood still while its job waited for room in another version.
   bool surveyed = false;         ///< A repair has replaced the receipts' holdings.

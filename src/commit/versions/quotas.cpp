@@ -15,9 +15,16 @@ std::string name_quota(std::string_view tier, std::uint64_t bytes, const std::st
   return fmt::format("the {} quota of {} for prefix {}", tier, format_size(bytes), quote(prefix));
 }
 
-std::uint64_t archive_left(const Ledger& ledger, const Quota& quota) {
+std::uint64_t archive_left(const Ledger& ledger, const Quota& quota, std::uint64_t freed = 0) {
   if (!quota.archive_bytes) return UINT64_MAX;
-  return *quota.archive_bytes - std::min(*quota.archive_bytes, committed_usage(ledger, quota).archive_bytes);
+  const std::uint64_t used = committed_usage(ledger, quota).archive_bytes;
+  return *quota.archive_bytes - std::min(*quota.archive_bytes, used - std::min(used, freed));
+}
+
+std::uint64_t expiring_under(const Ledger& ledger, const Quota& quota) {
+  std::uint64_t bytes = 0;
+  for_runs_under(ledger, quota, [&](const std::string& run) { bytes += ledger.expiring_bytes(run); });
+  return bytes;
 }
 
 }  // namespace
@@ -73,14 +80,24 @@ std::uint64_t archive_headroom(const Ledger& ledger, const std::string& run) {
   return least;
 }
 
-Status check_archive_quotas(const Ledger& ledger, const std::string& run, std::uint64_t stored_bytes) {
+Status check_archive_quotas(const Ledger& ledger, const std::string& run, std::uint64_t stored_bytes,
+                            bool waits) {
   for (const Quota* quota : quotas_over(ledger, run)) {
     if (stored_bytes <= archive_left(ledger, *quota)) continue;
+    if (waits && stored_bytes <= archive_left(ledger, *quota, expiring_under(ledger, *quota))) continue;
     return failure(Errc::buffer_full,
                    "the version would pass {}; see `cairn du`, and delete versions or have the quota raised",
                    name_quota("archive", quota->archive_bytes.value(), quota->prefix));
   }
   return {};
+}
+
+Status check_archive_quotas(const Ledger& ledger, OpenVersion& version) {
+  const Record& record = version.record;
+  version.awaits_prunes = record.totals.stored_bytes > archive_headroom(ledger, record.run);
+  const bool waits =
+      version.options.when_full != WhenFull::refuse && record.times.room_wait <= version.options.room_wait;
+  return check_archive_quotas(ledger, record.run, record.totals.stored_bytes, waits);
 }
 
 Status check_quotas_allow_any(const Ledger& ledger, const std::string& run) {

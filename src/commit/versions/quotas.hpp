@@ -21,8 +21,12 @@ std::string name_buffer_quota(const Quota& quota);
 /// How many more bytes the run may store.
 std::uint64_t archive_headroom(const Ledger& ledger, const std::string& run);
 /// BufferFull if a version of the run that stores so much would pass a quota. Open versions do not count
-/// against each other: the first to commit gets the bytes.
-Status check_archive_quotas(const Ledger& ledger, const std::string& run, std::uint64_t stored_bytes);
+/// against each other: the first to commit gets the bytes. One that `waits` can have what rules are about to
+/// free.
+Status check_archive_quotas(const Ledger& ledger, const std::string& run, std::uint64_t stored_bytes,
+                            bool waits = true);
+/// The same for one that is about to commit. It sets OpenVersion::awaits_prunes.
+Status check_archive_quotas(const Ledger& ledger, OpenVersion& version);
 /// The same for any version at all, in both tiers.
 Status check_quotas_allow_any(const Ledger& ledger, const std::string& run);
 

@@ -78,6 +78,9 @@ std::pair<Cause, std::string> cause_of(const CoordinatorState& state, const Open
                                        const DrainPace& pace, const OpenStatus& status) {
   if (version.quota) return {Cause::room, fmt::format("room: {} is full", name_buffer_quota(*version.quota))};
   if (version.blocked) return {Cause::room, "room: " + when_room_returns(state.ledger, pace)};
+  if (version.awaits_prunes)
+    return {Cause::room,
+            "room: its archive quota is full until earlier versions are persisted, and a rule prunes"};
   if (version.look_wait > 0ms)
     return {Cause::room, "room: older versions are evicted only once they have been seen in the archive"};
   if (!version.finished()) {
@@ -114,7 +117,7 @@ std::string name_commit(const CoordinatorState& state, const OpenVersions& versi
                         const OpenVersion& version) {
   const std::string name = name_of(version.record);
   const auto held_back = [](const OpenVersion& open) {
-    return open.blocked || open.look_wait > 0ms || open.ranks.any_held();
+    return open.blocked || open.awaits_prunes || open.look_wait > 0ms || open.ranks.any_held();
   };
   if (held_back(version)) return name + " to get room and commit";
   bool awaits_ranks = false;

@@ -1,6 +1,6 @@
 #include "node/hosts/bootstrap.hpp"
 
-#include "archive/log.hpp"
+#include "archive/incarnations.hpp"
 #include "client/cluster/record_copies.hpp"
 #include "commit/ledger/ancestry.hpp"
 #include "commit/ledger/bootstrap.hpp"
@@ -15,13 +15,16 @@ void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry,
   if (ledger.cluster().founding == 0) {
     commit::ClusterRecord cluster = ledger.cluster();
     cluster.founding = draw_founding();
+    cluster.unreported = incarnation > 1;
     ledger.save(cluster);
     catalog.write(ledger.take_changes(), stop);
   }
   const std::uint64_t founding = ledger.cluster().founding;
 
   commit::Remains remains;
+  archive::NumberedEntry latest_own;
   const auto take = [&](const archive::LogEntry& entry) {
+    if (entry.incarnation == incarnation) latest_own = {remains.log_position, entry};
     remains.take(entry.incarnation, entry.payload, founding, incarnation);
   };
   const archive::Patience patience{.stop = stop};
@@ -36,7 +39,10 @@ void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry,
     for (const ClusterName& name : folder_names(node.links())) {
       if (name.incarnation < incarnation) remains.ancestors.try_emplace(name.founding, 0);
     }
+    archive::set_unserved(*node.archive, incarnation, true, patience);
   }
+  // An earlier try may have ended between its entry and the head.
+  if (remains.entered && !remains.superseded) archive::write_head(*node.archive, latest_own, patience);
   remains.allow_for(ledger.survivors());
   const auto append = [&](const commit::LogPayload& payload) {
     const archive::LogEntry own{incarnation, commit::encode_stored(payload)};
@@ -45,9 +51,17 @@ void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry,
   while (!remains.entered && !remains.superseded)
     append({.founding = founding, .ancestors = remains.ancestors});
   // No earlier cluster adds to the log any more.
-  if (remains.entered)
+  if (remains.entered) {
+    if (incarnation > 1) archive::set_unserved(*node.archive, incarnation, false, patience);
     remains.take_unlogged(client::find_unlogged(*node.archive, remains.settled(), patience),
                           ledger.survivors());
+    const archive::Incarnations listed = archive::list_incarnations(*node.archive, patience);
+    for (const Incarnation writer : remains.last_writers) {
+      const auto news = archive::read_bulletin(*node.archive, listed, writer, patience);
+      if (news && writer >= ledger.survivors().incarnation)
+        remains.bulletin = commit::parse_log_payload(news->entry.payload);
+    }
+  }
 
   // The members come first, since they say whom to ask.
   const MapStore::Legacy legacy = registry.gather();

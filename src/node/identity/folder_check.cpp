@@ -60,6 +60,7 @@ class Witnesses {
 
   std::ptrdiff_t size() const { return std::ssize(channels_); }
 
+  /// Of those that answer. A node with a blank folder has no founding.
   std::vector<ClusterName> names() const {
     std::vector<std::future<Result<ClusterName>>> calls;
     calls.reserve(channels_.size());
@@ -67,7 +68,7 @@ class Witnesses {
       calls.push_back(net::start(*channel, GetClusterName{}, node_patience));
     std::vector<ClusterName> names;
     for (auto& call : calls) {
-      if (auto name = call.get(); name.ok() && name.value().founding != 0) names.push_back(name.value());
+      if (auto name = call.get(); name.ok()) names.push_back(name.value());
     }
     return names;
   }
@@ -180,10 +181,13 @@ bool FolderCheck::await_nodes(const std::stop_token& stop, const std::function<b
   // An old file may list only nodes that have retired. But the map is the folder's word, so it comes second.
   const Witnesses mapped(network, members_in_map(config_.nodes.at(self_), self_), self_);
   for (; !stop.stop_requested() && !replaced(); sleep_for(node_retry, stop)) {
+    const auto has_no_name = [](const ClusterName& name) { return name.founding == 0; };
     std::vector<ClusterName> others = configured.names();
-    const bool by_map = others.empty() && mapped.size() > 0;
+    const bool by_map = std::ranges::all_of(others, has_no_name) && mapped.size() > 0;
     if (by_map) others = mapped.names();
-    const std::ptrdiff_t asked = (by_map ? mapped : configured).size();
+    // A blank folder speaks for nobody, and many start only on the word of `cairn recover --yes`.
+    const auto blank = static_cast<std::ptrdiff_t>(std::erase_if(others, has_no_name));
+    const std::ptrdiff_t asked = std::max<std::ptrdiff_t>((by_map ? mapped : configured).size() - blank, 1);
     const auto agreed = [&](const auto& own) {
       if (!archive_differs_) return most_agree(own.first, others);
       const auto same = [&](const ClusterName& other) { return own.first.fits(other.founding); };

@@ -33,7 +33,7 @@ class FolderCheck {
   const NodeId self_;
   Names names_;
 
-  /// The archive lacks the name, but may be an old copy. Only most of all nodes outweigh that.
+  /// The archive lacks the name, but may be an old copy. Only most of the folders in use outweigh that.
   std::atomic<bool> archive_differs_ = false;
   std::mutex mutex_;
   std::condition_variable_any answered_;

@@ -45,7 +45,7 @@ MissingDisks::MissingDisks(Resources& node, OwnDisks& disks, const RelayHost& re
   net::serve_now<GetMissingDisks>(router, [this](GetMissingDisks) { return disks_.missing(); });
   net::serve_on<client::RequireDisks>(checks_, router, [this](client::RequireDisks request) {
     require_all_disks(node_.links(), request.gone);
-    return client::RequireDisks::Latest{latest_incarnation(node_.links())};
+    return Done{};
   });
   net::serve_on<ForgetDisks>(marks_, router, [this](ForgetDisks) {
     forget();

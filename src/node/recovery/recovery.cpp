@@ -7,7 +7,6 @@
 #include "archive/log.hpp"
 #include "archive/verdicts.hpp"
 #include "base/text.hpp"
-#include "client/cluster/recover.hpp"
 #include "commit/ledger/bootstrap.hpp"
 #include "commit/ledger/survivors.hpp"
 #include "node/identity/roll_call.hpp"
@@ -85,6 +84,18 @@ Millis round_trip(archive::Archive& archive, Incarnation reserved, const std::st
     least = std::min(least, std::chrono::floor<Millis>(Clock::now() - begun));
   }
   return least;
+}
+
+void report_new_catalog(const commit::Health& health, RecoverReport& report) {
+  report.rebuilt_catalog = true;
+  report.log_gap = health.log.founded_over_gap;
+  report.unknown =
+      "the new catalog has what the running nodes and the archive know. Later versions, pins, unfit "
+      "marks and prunes may be missing without being listed; check each run with `cairn ls` before you "
+      "restart or prune. Retention rules, fences and credentials may be gone or out of date; check "
+      "`cairn retain` and `cairn credential list`";
+  if (!health.log.decided.empty()) report.unknown += ". " + health.log.decided;
+  if (!health.log.left_behind.empty()) report.unknown += ". Not taken in: " + health.log.left_behind;
 }
 
 }  // namespace
@@ -236,9 +247,11 @@ void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_
 
   const client::Patience patience{catalog_wait, stop};
   lose_unreadable(node_, request.stopped, request.disks_gone, patience, done_.lost);
-  const commit::Health health = node_.session.ask(query::Health{}, patience).health;
+  const commit::Health health = node_.session.ask(query::Health{.losses = true}, patience).health;
   report.kept_versions = health.readable_versions;
-  if (report.rebuilt_catalog) client::report_new_catalog(health, report);
+  for (const auto& [run, versions] : health.log.unreported_losses)
+    done_.lost[run].insert(versions.begin(), versions.end());
+  if (report.rebuilt_catalog || health.log.unreported) report_new_catalog(health, report);
 }
 
 }  // namespace cairn::node

@@ -201,6 +201,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     result.superseded |= payload.founding != task.payload.founding;
     if (result.superseded) return;
     std::ranges::move(payload.records, std::back_inserter(result.met));
+    std::ranges::move(payload.places, std::back_inserter(result.met));
     result.revoked.merge(payload.revoked);
     result.fences.merge(payload.fences);
     if (!payload.lasting.empty()) result.edition = std::max(result.edition, payload.lasting.back().edition);
@@ -220,7 +221,14 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   } catch (const Full&) {
     result.unfinished = true;
   }
-  if (!task.appends || result.unfinished) return result;
+  if (result.unfinished) return result;
+  if (!task.appends) {
+    // The entries that it has passed may be of an append that failed, and the catalog will count on them.
+    if (result.position > task.position) archive.sync(archive::log_prefix, patience);
+    const auto news = archive::read_bulletin(archive, listed, task.incarnation, patience);
+    if (news && is_ours(news->entry, task)) meet(news->entry);
+    return result;
+  }
   if (unwhole.valid()) result.unwhole = unwhole.get();
   if (!result.unwhole.empty()) return result;
 

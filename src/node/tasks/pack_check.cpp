@@ -260,6 +260,20 @@ class PackChecker::Work {
     return packs;
   }
 
+  // Without their owner's table, the packs of which the version needs all from the start up to some point.
+  // Such a part can be stored, since its size tells those who need more that it is not there. One with holes
+  // cannot.
+  std::vector<Pack> starts_of(const Packs& lacking) {
+    std::vector<Pack> packs;
+    for (auto [id, pack] : lacking) {
+      std::ranges::sort(pack, {}, [](const format::SegmentRef& segment) { return segment.id.offset; });
+      auto size = attempt([&segments = pack] { return size_of(segments); });
+      if (size.ok() && checker_.archive_->size_of(object_name(id), patience_) < size.value())
+        packs.push_back(std::move(pack));
+    }
+    return packs;
+  }
+
   bool misses_a_node() {
     return !std::ranges::all_of(present_nodes(*node().links().book().read()),
                                 [this](NodeId other) { return node().links().usable(other); });
@@ -270,6 +284,7 @@ class PackChecker::Work {
     const bool doubted = misses_a_node();
     std::vector<Pack> packs;
     for (auto& [id, pack] : look_up(owner, lacking)) packs.push_back(std::move(pack));
+    if (packs.empty()) packs = starts_of(lacking);
     const auto stored = [&](const Pack& pack) {
       const std::lock_guard lock(mutex_);
       lacking.erase(pack.front().id.pack);

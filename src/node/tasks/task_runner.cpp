@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/incarnations.hpp"
 #include "node/tasks/log_tasks.hpp"
 #include "node/tasks/repair.hpp"
 #include "node/tasks/sweep.hpp"
@@ -29,8 +30,8 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
     const Status status = result.ok() ? result.value().status : result.failure();
     if (!status.ok() && !source.stop_requested()) {
       watch_.doubt();
-      constexpr std::array names = {"index build", "repair", "drain",          "publication",
-                                    "sweep",       "audit",  "check of packs", "pause"};
+      constexpr std::array names = {"index build", "repair",         "drain", "publication", "sweep",
+                                    "audit",       "check of packs", "pause", "bulletin"};
       spdlog::warn("{} failed: {}", names.at(task.index()), status.message);
     }
     done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
@@ -92,6 +93,11 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
     fail(is_look(task) ? Errc::not_found : Errc::unavailable,
          "the archive of node {}, {}, has no entry of this cluster; check its url", node_.self,
          node_.config.archive.url);
+  }
+  if (const auto* news = std::get_if<commit::BulletinTask>(&task)) {
+    const archive::LogEntry entry{news->incarnation, commit::encode_stored(news->payload)};
+    archive::write_bulletin(*node_.archive, {news->log_end, entry}, {log_patience, stop});
+    return {};
   }
   if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) {
     demand_log_end(*node_.archive, pruned->log_end, {log_patience, stop});
