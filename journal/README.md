@@ -22,6 +22,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 
 - [going-back](going-back.md): The store gives out the next ID, so that a job can save its steps again.
 - [one-history](one-history.md): A save must continue the run's restart point.
+- [history-rules](history-rules.md): A save continues what its job last saved or wholly read, and nothing is deleted on a guess.
 - [parents](parents.md): A version records the one that it continues, and going back abandons the rest.
 - [bases-and-pruning](bases-and-pruning.md): A version on a base has a whole index, and a sweep spares the packs that it borrows.
 - [unchanged-blocks](unchanged-blocks.md): With `reuse`, an earlier version lends the bytes that have not changed.

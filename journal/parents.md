@@ -86,20 +86,9 @@ processes, the archive alone refuses to name a restart point while its log has a
 The command fails if no version has the cell. The libraries fail only if none has the array, since a program that follows a point through a refined mesh
 expects cells that a level never covers. An empty range is no error there, so that a reader can poll for new versions.
 
-## Rules that the user's manual leaves out
+## Since 0.6.0
 
-A version's parent is the one before it, but for these:
-
-| A save | Continues |
-|---|---|
-| With `branch` | Its base, if that has the same step; or else the version that its job has last read or saved; or else its base; or else the newest fit one on the line with a lower step. If every step is as high, it starts afresh. With no step either, it abandons nothing |
-| With its own ID, and a step below the restart point's | The version that its job has read since it last saved, if there is one |
-| After versions that are marked unfit | The version that its job has last read or saved, unless the run has a restart point and that version is below it or abandoned. Otherwise the restart point, if the save has a step and its ID from the store |
-
-Here a read is a `restore`, `restart`, `peek` or `open`, and one of a version with a higher step than the save's does not count. Nor does an `open` of an
-earlier version of the line, if the job has had the restart point and the save's step is above that one's: the job has only looked. If ranks have opened
-different versions, the lowest rank's counts. So outside a batch job, give the restore and the save one `--job`, or only the step shows how far the job went
-back.
+[Seven rules](history-rules.md) have replaced the choice of the parent that is described above. "Two signs together" was a wrong guess: a sweep of cases from one initial state shows both.
 
 The line changes when the version commits. If it is aborted, a later version that the job has open takes its place. If it is lost, with all
 after it, the run is on its former line again. A version of release 0.4.0 or earlier continues the one before it.

@@ -52,7 +52,8 @@ struct Participant {
 
 enum class WhenFull : std::uint8_t { wait, refuse };
 
-/// How a save with a step, under an ID from the store, follows the run's restart point.
+/// How a save follows the run's restart point. With its own ID or no step, only `check` refuses it, and only
+/// if the store has seen a sign of a second history.
 enum class History : std::uint8_t {
   check,   ///< Its job has saved or read that version, and its step is no lower. Otherwise it is refused.
   trust,   ///< The job has that state by other means, such as its own files. The step must be higher.
@@ -65,7 +66,7 @@ struct WriteOptions {
   Millis room_wait = std::chrono::hours(1);  ///< How long the version may wait for room, in all.
   Attributes attributes;                     ///< Rank 0's are kept, as are its step and time.
   std::optional<std::int64_t> step;          ///< Two ranks that give different ones abort the version.
-  std::optional<double> time;
+  std::optional<double> time;                ///< Likewise, beyond a millionth.
   /// A fit committed version of the run, whose blocks and boxes this one has unless it puts or erases them.
   /// All ranks give the same.
   std::optional<VersionId> base;

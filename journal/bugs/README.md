@@ -35,6 +35,24 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Two jobs with one token gave a run two histories](one-token-two-histories.md)
 - [An open attempt at the same ID let `recover` bring back a discarded version](open-id-revives-a-discarded-version.md)
 - [One member that paused made the runs of an ensemble abort each other](pausing-member-aborts-the-ensemble.md)
+- [A branch continued another version than its job had read](parent-was-guessed-from-step-and-base.md)
+- [Saves under their own IDs abandoned fit versions unasked](own-ids-abandon-without-branch.md)
+- [A second history passed the check](saves-without-a-step-were-not-checked.md)
+- [`rm` deleted the run of a batch job that had not ended](rm-took-silence-for-an-ended-job.md)
+- [A read counted though it had failed, or was forgotten though it had not](reads-counted-before-they-were-whole.md)
+- [A restore by ID or step neither held its version nor fixed it](named-version-was-not-held.md)
+- [A command that was refused had already taken the run](refused-commands-fenced-the-job.md)
+- [A take-over did not stop the old job](take-over-left-the-old-job-in.md)
+- [A `rewind`'s copy passed for an ordinary save](rewinds-copy-was-an-ordinary-save.md)
+- [A lone `restart` let a version mix two tries](lone-restart-mixes-two-tries.md)
+- [Ranks with different times made one version](ranks-differ-on-time.md)
+- [Two starts of a job passed for one, and one job for two](batch-job-was-misnamed.md)
+- [A step named too few versions](bounds-by-step-missed-versions.md)
+- [`watch` started in the wrong place](watch-started-in-the-wrong-place.md)
+- [`étoile` was a new run beside `Étoile`](run-name-in-another-case-beyond-ascii.md)
+- [A process went on with a deleted run's IDs](ids-do-not-start-again-in-a-process.md)
+- [A refusal named the token's first user](refusal-names-the-first-user.md)
+- [A run named `/` had questions about the cluster refused](cluster-is-taken-for-a-mistyped-run.md)
 - [A pool's saves were aborted, and a higher attempt did not help](pool-keeps-an-old-restart.md)
 - [Ranks in a pool of workers got different versions, one of them unfit](pool-splits-a-restart.md)
 - [A `put` outlived its aborted version](put-outlives-its-aborted-version.md)

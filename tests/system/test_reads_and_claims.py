@@ -14,6 +14,7 @@ from support import (ABORTED, INVALID, NOT_FOUND, REFUSED, begin_and_put, block,
 from test_all_or_nothing import shell
 from test_changing_files import preloading
 from test_history import BatchJob, steps
+from test_log import issue
 from trees import spawn, write
 
 
@@ -41,6 +42,18 @@ def test_a_failed_get_is_no_read(shared: Cluster, run: str, tmp_path: Path) -> N
     job = BatchJob(shared, run, tmp_path, 102, tasks=0)
     job.call("get", run, "restart", "typo", code=NOT_FOUND)
     job.refused(200)
+
+
+def test_a_fresh_start_is_refused_where_batch_jobs_restart(shared: Cluster, run: str, tmp_path: Path) -> None:
+    jobs = [BatchJob(shared, run, tmp_path, number, tasks=0) for number in range(101, 105)]
+    for job in jobs[:3]:
+        if job is jobs[2]:
+            job.restore()
+        job.call("save", run, "next", write(job.folder, {"state": 10}))
+    for words in ("next",), (9, "--step", 9):
+        jobs[3].call("save", run, *words, write(jobs[3].folder, {"state": 10}), code=REFUSED)
+    jobs[3].restore()
+    jobs[3].call("save", run, "next", jobs[3].folder)
 
 
 def test_a_restore_counts_once_all_ranks_have_finished(shared: Cluster, run: str, tmp_path: Path) -> None:
@@ -89,6 +102,23 @@ def test_a_take_over_shuts_out_the_old_batch_job(shared: Cluster, run: str, tmp_
     new.save(200)
     old.call("restore", run, "restart", old.folder, "--take-over")
     old.save(300)
+
+
+@pytest.mark.parametrize("job", ["PBS_JOBID=7.server", "LSB_JOBID=7"])
+def test_a_requeued_job_has_read_nothing(shared: Cluster, run: str, tmp_path: Path, job: str) -> None:
+    save = f"cairn save {run} next {write(tmp_path, {'state': 10})} --step"
+    shell(shared, f"{save} 1; sh -c '{save} 2; exit'; exit", 0, "timeout", "10m", "env", job)
+    assert "second history" in shell(shared, f"{save} 3; exit", REFUSED, "timeout", "10m", "env", job).err
+    # A task on another host does not descend from the script.
+    shell(shared, f"{save} 3 --ranks 1; exit", 0, "timeout", "10m", "env", job, "PMI_RANK=0", "PMI_SIZE=1")
+
+
+def test_a_refusal_names_who_has_the_token_now(shared: Cluster, run: str) -> None:
+    put(shared, run, 1, 10, "--job", "job", *issue(shared, "ada", run))
+    writer = start_rank(shared, run, 2, 0, 2, *issue(shared, "bob", run))
+    wait_state(shared, run, 2, "open")
+    assert 'credential "bob"' in put(shared, run, 3, 10, code=REFUSED).err
+    writer.kill()
 
 
 def test_a_quota_refuses_no_restore(shared: Cluster, run: str, tmp_path: Path) -> None:

@@ -55,3 +55,8 @@ def test_a_credential_learns_of_no_other_run(shared: Cluster, run: str, tmp_path
     shared.run("credential", "issue", run, "--prefix", run.upper(), "--access", "write", "--output", config)
     shared.run("newest", run.upper(), "--config", config, code=NOT_FOUND)
     put(shared, run.upper(), 1, 100, "--config", config)
+
+
+def test_no_run_is_taken_for_the_cluster(shared: Cluster) -> None:
+    put(shared, "/", 1, 100)
+    assert all(entry["action"] != "saved" for entry in shared.json("log"))

@@ -10,7 +10,7 @@ namespace cairn::client {
 namespace {
 
 struct Rank {
-  VersionId highest = 0;
+  BegunVersions::Begun highest;
   std::optional<commit::MeetingId> ticket;
 };
 
@@ -41,12 +41,19 @@ auto with_rank(const std::string& cluster, const std::string& run, const Partici
 
 BegunVersions::BegunVersions(const ClientConfig& config) : cluster_(serial::encode(config.nodes)) {}
 
-VersionId BegunVersions::highest(const std::string& run, const Participant& me) const {
+BegunVersions::Begun BegunVersions::highest(const std::string& run, const Participant& me) const {
   return with_rank(cluster_, run, me, [](const Rank& rank) { return rank.highest; });
 }
 
-void BegunVersions::note(const std::string& run, const Participant& me, VersionId version) const {
-  with_rank(cluster_, run, me, [&](Rank& rank) { rank.highest = std::max(rank.highest, version); });
+void BegunVersions::note(const std::string& run, const Participant& me, Begun begun) const {
+  with_rank(cluster_, run, me, [&](Rank& rank) {
+    if (begun.txn == TxnId::none) begun.txn = rank.highest.txn;
+    if (begun.version >= rank.highest.version) rank.highest = begun;
+  });
+}
+
+void BegunVersions::forget(const std::string& run, const Participant& me) const {
+  with_rank(cluster_, run, me, [](Rank& rank) { rank.highest = {}; });
 }
 
 std::optional<commit::MeetingId> BegunVersions::ticket(const std::string& run, const Participant& me) const {

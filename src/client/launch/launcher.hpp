@@ -36,8 +36,8 @@ std::optional<Launch> find_launch();
 std::optional<Launch> find_launch(const std::vector<Process>& lineage);
 
 /// Names the batch job or allocation around this process, as in "SLURM_JOB_ID=77 SLURM_CLUSTER_NAME=lab". Its
-/// script and all its steps get the same text, and a requeued job gets a new one. Empty if there is none.
-/// It can repeat, since a scheduler that is set up again counts its jobs afresh.
+/// script and all its steps have the commit::same_origin, and a requeued job a new one. Empty if there is
+/// none. It can repeat, since a scheduler that is set up again counts its jobs afresh.
 std::string batch_job();
 
 /// Whether this process, `cairn VERB`, is spelled out in the command that ssh has run on this host.

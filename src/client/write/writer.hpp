@@ -22,6 +22,7 @@ class Writer {
   static Writer& of(const Transaction& transaction) { return *transaction.writer_; }
 
   VersionId version() const { return version_; }
+  TxnId txn() const { return txn_; }
   std::uint32_t rank() const { return me_.rank; }
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
   /// The next block of the rank's log, which is not empty. See Piece::bounds.

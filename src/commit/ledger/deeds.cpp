@@ -1,14 +1,14 @@
 #include "commit/ledger/deeds.hpp"
 
 #include "commit/ledger/line.hpp"
+#include "commit/protocol/origin.hpp"
 
 namespace cairn::commit {
 namespace {
 
 constexpr std::size_t last_savers = 16;
 
-/// Outside a batch job, an origin names a process.
-std::string batch_job_in(const std::string& origin) { return origin.starts_with("process ") ? "" : origin; }
+std::string batch_job_in(const std::string& origin) { return is_batch_job(origin) ? origin : ""; }
 
 Deed saving_of(const Record& record) {
   Deed deed{"saved", record.version, record.step ? fmt::format("step {}", *record.step) : "", record.saver,

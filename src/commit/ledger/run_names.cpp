@@ -46,7 +46,8 @@ std::string folded_name(std::string_view run) {
 }
 
 void check_spelling(const Ledger& ledger, const Grant& caller, const std::string& run) {
-  if (!ledger.run(run).attempts.empty()) return;
+  // With no run, a question is about the cluster.
+  if (run.empty() || !ledger.run(run).attempts.empty()) return;
   for (auto [near, end] = ledger.spellings().equal_range(folded_name(run)); near != end; ++near) {
     const Ledger::Run& other = ledger.run(near->second);
     if ((other.readable.empty() && other.open.empty()) || !caller.allows(Access::read, near->second))

@@ -53,7 +53,9 @@ std::string earlier_try(const OpenVersions& versions, const Record& other, const
 NextChoice next_id(const Ledger& ledger, const OpenVersions& versions, const query::NextId& query) {
   std::map<TxnId, std::string> passed;
   const MeetingId ticket = ticket_of(ledger, query.run, query.job, query.ticket);
-  VersionId id = std::max(query.after, highest_committed(ledger, ledger.run(query.run)));
+  const Record* begun = ledger.find(query.begun);
+  const VersionId after = begun != nullptr && is_grave(begun->run) ? 0 : query.after;
+  VersionId id = std::max(after, highest_committed(ledger, ledger.run(query.run)));
   while (++id != 0) {
     const Record* tried = ledger.find(query.run, id, query.job, std::nullopt);
     if (tried == nullptr) return {id, std::move(passed)};

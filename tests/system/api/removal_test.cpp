@@ -16,14 +16,18 @@ class Removal : public Api {
   }
 
   static cairn::Run another_job() { return cairn::Store::connect().run(run_name()); }
+
+  void remove_run() {
+    const auto remove = [&] { cairn::client::remove_planned(run, cairn::client::plan_removal(run, {})); };
+    ASSERT_TRUE(cairn::client::poll(3min, [&] { return cairn::attempt(remove).ok(); }));
+  }
 };
 
 TEST_F(Removal, WhatAStoreHasOpenedOfADeletedRunDoesNotContinueTheNewOne) {
   save_step(another_job(), 500, "old");
   ASSERT_EQ(run.newest(), 1);
   const cairn::Version old = run.open(1);
-  const auto remove = [&] { cairn::client::remove_planned(run, cairn::client::plan_removal(run, {})); };
-  ASSERT_TRUE(cairn::client::poll(3min, [&] { return cairn::attempt(remove).ok(); }));
+  remove_run();
   save_step(another_job(), 10, "new");
 
   EXPECT_THAT([&] { save_step(run, 600); },
@@ -34,6 +38,21 @@ TEST_F(Removal, WhatAStoreHasOpenedOfADeletedRunDoesNotContinueTheNewOne) {
 
   EXPECT_EQ(read_words(run.open(1), "state"), noise(10, 1000));
   save_step(run, 20);
+}
+
+TEST_F(Removal, IdsStartAgainInAProcessThatWroteTheOldRun) {
+  for (const std::int64_t step : {1, 2, 3}) save_step(another_job(), step);
+  remove_run();
+  for (const std::int64_t step : {1, 2}) save_step(another_job(), step);
+  EXPECT_EQ(run.newest(), 2);
+}
+
+TEST_F(Removal, AWaitAfterAnIdThatWasNeverShownNoticesIt) {
+  save_step(another_job(), 500, "old");
+  EXPECT_EQ(run.wait_next(1, 5s), std::nullopt);
+  remove_run();
+  for (const std::int64_t step : {1, 2}) save_step(another_job(), step, "new");
+  EXPECT_THROW(run.wait_next(1, 1min), cairn::NotFound);
 }
 
 }  // namespace

@@ -270,6 +270,8 @@ TEST(Launcher, AScriptAndItsStepsShareTheirBatchJob) {
   EXPECT_EQ(job(step + "4 " + one_of_open_mpi), job(batch));
   EXPECT_NE(job(batch + " SLURM_RESTART_COUNT=1"), job(batch));
   EXPECT_NE(job(batch + " SLURM_JOB_START_TIME=1"), job(batch + " SLURM_JOB_START_TIME=2"));
+  const std::string part = batch + " SLURM_HET_SIZE=2 SLURM_JOB_START_TIME=";
+  EXPECT_EQ(job(part + "1"), job(part + "2"));
   EXPECT_EQ(job("AWS_BATCH_JOB_ID=a#0"), job("AWS_BATCH_JOB_ID=a#1"));
   EXPECT_EQ(job(one_of_open_mpi + " SLURM_CLUSTER_NAME=lab"), "");
 }

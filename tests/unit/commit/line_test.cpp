@@ -40,7 +40,7 @@ class Lines : public testing::Test, public Rig {
     writer.source = how.source;
     writer.intent = how.intent;
     writer.writing->options = {.step = step, .base = how.base, .history = how.history, .allow_empty = true};
-    if (step && how.judged) writer.next_step = {*step, how.history};
+    if (step && how.judged) writer.next_step = {*step};
     report(0, writer);
     settle();
     writer.writing->txn = verdicts.at(writer.party).txn;
@@ -335,6 +335,22 @@ TEST_F(Lines, ALoneWriterThatFinishesBesideAnotherDoesNotCommit) {
   report(0, second);
   EXPECT_EQ(end(first).ending.code, Errc::invalid);
   EXPECT_EQ(verdicts.at(second.party).ending.code, Errc::invalid);
+}
+
+TEST_F(Lines, AReadOfALostVersionDoesNotCountForItsSuccessor) {
+  const TxnId lost = shown(3).txn;
+  ask(query::Lose{lost, "gone"});
+  save(3, 90, {.job = "third", .judged = false});
+  for (const TxnId read : {lost, make_txn(1, 1 << 16)})
+    EXPECT_THAT(refusal(4, 120, {.source = Source{.version = 3, .txn = read}}), HasSubstr("second history"));
+}
+
+TEST_F(Lines, ALostVersionDoesNotLieBeyondOneThatWasSavedSince) {
+  ask(query::Lose{shown(3).txn, "gone"});
+  ask(query::Lose{shown(2).txn, "gone"});
+  const Source lost{.version = 3, .txn = ask(query::Outcome{"run", 3, "first"}).records.at(0).txn};
+  save(2, 70, {.judged = false});
+  EXPECT_THAT(refusal(4, 120, {.job = "third", .source = lost}), HasSubstr("second history"));
 }
 
 TEST_F(Lines, ABoundByStepCountsUnfitVersions) {

@@ -300,6 +300,7 @@ TEST_F(Standstill, ManyRunsOfOneUserLeaveAnotherItsShare) {
   next.wanted = writable(4 * GiB) - (200 + 12 * 190) * MiB;
   live(1s);
   EXPECT_LT(verdicts.at(14).allowed, next.wanted);
+  user = "ada";
   begin(15, "small", "small", 0, 1).wanted = 200 * MiB;
   live(200ms);
   EXPECT_GE(verdicts.at(15).allowed, 200 * MiB);

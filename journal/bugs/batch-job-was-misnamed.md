@@ -1,0 +1,9 @@
+# Two starts of a job passed for one, and one job for two
+
+- **Found by:** a tester (a model): `requeued-pbs-job-counts-as-its-first-try`, `heterogeneous-job-is-refused`.
+- **How it showed:** A requeued job of PBS or LSF started afresh unnoticed. The parts of a heterogeneous Slurm job refused each other. Both were shown by the schedulers' variables.
+- **Cause:** PBS and LSF change no variable at a requeue, and the parts of a Slurm job have different start times.
+- **Fix:** The start time is left out for such a Slurm job. Under PBS and LSF, a process that surely descends from the batch script adds that script's process and host. Two origins differ by that only if both have it.
+- **Test:** `test_a_requeued_job_has_read_nothing` in tests/system/test_reads_and_claims.py; `AScriptAndItsStepsShareTheirBatchJob` in tests/unit/client/launcher_test.cpp. No real PBS or LSF was at hand.
+- **Rejected:** Telling starts apart by their tokens. The manual asks for a new token at each launch, so a correct script would be refused at its second save.
+- **Open:** A launcher's ranks descend from its daemons, and look the same in both starts: `requeued-pbs-ranks-count-as-their-first-try`.
