@@ -180,6 +180,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 ## The archive, eviction and pruning
 
 - [A small read of the archive alone needed gigabytes of address space](archive-reader-needs-64-threads.md)
+- [A version was acknowledged on a base whose packs were gone](base-on-unseen-purge-is-acknowledged.md)
 - [With no thread to spare, a commit waited behind another version's read of its base](build-waits-behind-a-base.md)
 - [A prune of a base in cold storage deleted what a kept version borrowed](cold-base-over-gap.md)
 - [A damaged entry of the log was neither seen nor mended](damaged-log-entry.md)
@@ -222,6 +223,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [An old, pruned record took the ID of a later version](pruned-record-hides-a-version.md)
 - [Prunes came back over a gap](prunes-come-back-over-a-gap.md)
 - [After a purge, the search for stray packs kept failing](purge-stops-the-search-for-strays.md)
+- [A purge of old files took today's checkpoint](purge-takes-the-newest-with-its-base.md)
 - [Readers made the store forget a job's restore](readers-push-out-a-restore.md)
 - [A restart deleted staged copies that were the only ones](restart-deletes-staged-copies.md)
 - [A restart deleted the only copy of a version](restart-drops-the-only-staged-copy.md)
@@ -338,6 +340,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [An added node took an HTTP port that nobody had reserved](add-takes-an-unreserved-port.md)
 - [A log that nobody read stopped the cluster](blocked-log-stops-cluster.md)
 - [A bare folder behind a bind mount passed for a wiped one](bound-bare-folder.md)
+- [A commit counted two nodes that had died](commit-counts-two-dead-nodes.md)
 - [A version committed with no shard to spare](commit-with-no-spare-shard.md)
 - [A coordinator that nobody could connect to kept its term](coordinator-behind-a-firewall.md)
 - [Disks that were mounted late cost their versions](disks-mounted-late.md)
@@ -382,6 +385,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Slow name servers cut clients off](slow-name-servers.md)
 - [Readers of an evicted version made a node hold any amount of memory](slow-readers-swell-the-nodes.md)
 - [A node that stopped reported its writers as dead](stopping-home.md)
+- [A version that had been surveyed ignored a lost disk](surveyed-version-ignores-a-lost-disk.md)
 - [Status claimed to survive a rack that had three of the catalog's seats](survives-a-rack-too-early.md)
 - [A node at its limit of threads died](thread-limit-kills-nodes.md)
 - [Folders that were mounted late hid the shards that were written before](three-late-folders.md)

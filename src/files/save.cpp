@@ -159,7 +159,7 @@ void Save::erase_vanished(Transaction& transaction) const {
 std::string_view Save::digest_in_base(const Task& task) const {
   const Entry& entry = entries_[task.entry];
   const Entry* old = find(base_.entries, entry.path);
-  if (old == nullptr || old->piece_bytes != entry.piece_bytes) return {};
+  if (!borrows_ || old == nullptr || old->piece_bytes != entry.piece_bytes) return {};
   const auto digest = old->digests.find(task.piece);
   const bool alike = digest != old->digests.end() && old->stored_under_path() == entry.stored_under_path() &&
                      old->data_of(task.piece) == entry.data_of(task.piece);

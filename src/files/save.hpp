@@ -34,6 +34,8 @@ class Save {
   /// Whether that version has bytes where this save has its folder.
   bool has_data_in(const Version& version) const;
 
+  /// The base's blocks are then replaced even if they have not changed.
+  void send_everything() { borrows_ = false; }
   /// Puts what the base lacks, and erases what the folder lacks. Call it once. Throws Aborted if the folder
   /// has changed since the scan, and the caller must then abort, as after any failure. `await_ranks` returns
   /// once every rank has called it or has finished.
@@ -71,6 +73,7 @@ class Save {
   std::string top_;  ///< Where the folder is in the version's tree.
   Patterns exclude_;
   SavedTree base_;
+  bool borrows_ = true;
   std::vector<std::string> base_arrays_;
   std::string fingerprint_;
   std::vector<Entry> entries_;

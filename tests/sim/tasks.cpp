@@ -264,6 +264,37 @@ class Work : public std::enable_shared_from_this<Work> {
     return result;
   }
 
+  // Like a repair's, its report can be out of date.
+  Step step(const commit::LoanTask& task) {
+    if (result_) return result_;
+    const Index& index = world_.tiers.index(task.portion.root);
+    if (const Errc code = read(index.segments.back()); code != Errc::ok) return failed(code, "no index");
+    result_.emplace();
+    for (const SegmentNumber number : task.own ? index.needed() : index.borrowed) {
+      const Segment& segment = world_.tiers.segment(number);
+      if (number == index.segments.back() || !task.portion.covers(segment.ref.id.pack)) continue;
+      result_->packs.lenders.insert(segment.ref.id.pack.txn);
+      commit::Holding holding{segment.ref.placement};
+      std::set<NodeId> nodes;
+      for (const std::uint8_t slot : segment.slots()) {
+        const auto holders = segment.holders(map().groups, slot);
+        if (holders.empty() || !map().up(holders.front())) continue;
+        const NodeId holder = holders.front();
+        if (answers(holder) && world_.tiers.holds(holder, {number, slot}) && nodes.insert(holder).second)
+          holding.holders.push_back({slot, holder, world_.node(holder).boot()});
+      }
+      if (nodes.size() > segment.ref.placement.data_shards()) {
+        result_->holdings.push_back(holding);
+      } else if (!archive_answers()) {
+        return failed(Errc::unavailable, "the archive does not answer");
+      } else if (!segment.archived) {
+        result_->packs.lacking.push_back(segment.ref.id.pack);
+      }
+    }
+    ++world_.counts["searches for borrowed data"];
+    return {};
+  }
+
   // The first step decides, and each later one deletes a pack, so it can be cut short or run very late.
   Step step(const commit::SweepTask& task) {
     Tiers& tiers = world_.tiers;

@@ -7,6 +7,16 @@ constexpr std::size_t segments_per_round = 2048;
 
 }  // namespace
 
+commit::Holding Survey::Finding::holding(const commit::ClusterMap& map) const {
+  commit::Holding found{segment.placement};
+  for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
+    if ((in_place >> index & 1) == 0) continue;
+    found.holders.push_back({static_cast<std::uint8_t>(segment.slot_of(index)),
+                             map.holders(segment, index).front(), boots.at(index)});
+  }
+  return found;
+}
+
 void Survey::add(const format::SegmentRef& segment, bool shards, std::span<const NodeId> copy_on) {
   gathered_.push_back({segment});
   for (std::uint32_t index = 0; shards && index < segment.placement.shards(); ++index) {

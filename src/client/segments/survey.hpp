@@ -23,6 +23,8 @@ class Survey {
     std::map<NodeId, Status> unanswered;  ///< The nodes that were asked in vain. They may hold more.
     std::array<BootId, format::most_shards> boots{};  ///< Of the nodes that have those in place.
 
+    /// Of the shards that are in place, by the survey's map.
+    commit::Holding holding(const commit::ClusterMap& map) const;
     bool readable() const {
       return copy || std::cmp_greater_equal(std::popcount(held), segment.placement.data_shards());
     }

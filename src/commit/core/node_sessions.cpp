@@ -45,6 +45,7 @@ NodeSessions::Arrival NodeSessions::arrive(const Batch& batch, Millis now) {
     const bool open_damage = batch.facts->open_damage() != node.facts.open_damage();
     if (open_damage || batch.facts->damage != node.facts.damage) ++upheavals_;
     if (open_damage) ++damages_;
+    if (open_damage && batch.facts->capacity_bytes < node.facts.capacity_bytes) ++lost_disks_;
     if (batch.facts->pinned_bytes > node.facts.pinned_bytes) last_stored_ = now;
     if (batch.facts->owed_bytes < node.facts.owed_bytes) last_mended_ = now;
     const auto use_of = [](const NodeFacts& facts) {

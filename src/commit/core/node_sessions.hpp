@@ -75,6 +75,8 @@ class NodeSessions {
   std::uint64_t upheavals() const { return upheavals_; }
   /// Rises whenever a node says that it has found shards bad that may be an open version's.
   std::uint64_t damages() const { return damages_; }
+  /// Rises only for those that went with a whole disk.
+  std::uint64_t lost_disks() const { return lost_disks_; }
   /// When a node last reported more shards than before, and when fewer that repair owes it.
   Millis last_stored() const { return last_stored_; }
   Millis last_mended() const { return last_mended_; }
@@ -147,6 +149,7 @@ class NodeSessions {
   std::uint64_t upheavals_ = 1;
   std::uint64_t told_upheavals_ = 0;
   std::uint64_t damages_ = 0;
+  std::uint64_t lost_disks_ = 0;
   std::uint64_t resizings_ = 0;
   std::uint64_t chosen_at_ = 0;
   mutable std::uint64_t measured_at_ = 0;

@@ -81,6 +81,8 @@ class Spread {
   /// For a repair. Tries each portion on one of `nodes` first, and has several for each.
   Spread(const Record& record, const std::vector<NodeId>& nodes, MakeTask make);
 
+  /// Has the first portion tried on that node first.
+  void prefer(NodeId node) { lanes_.front().node = node; }
   /// Starts and collects portions. One that has failed waits for `rest` longer than usual. Returns whether
   /// all have succeeded.
   bool advance(TaskScheduler& board, Millis now, Millis rest = 0ms);

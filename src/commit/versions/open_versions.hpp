@@ -3,6 +3,7 @@
 #pragma once
 
 #include "commit/core/state.hpp"
+#include "commit/versions/loan.hpp"
 #include "commit/versions/rank_set.hpp"
 
 namespace cairn::commit {
@@ -70,9 +71,13 @@ struct OpenVersion {
   std::uint64_t damages = 0;  ///< The roster's count, as of which the holdings are true.
   std::optional<Spread> repair;
   Millis repair_at{0};
-  NodeSessions::Poll poll;  ///< Begun when nothing else stood in the way of its commit.
-  Status trouble;           ///< Why it is finished but cannot commit.
-  Millis stuck{0};          ///< For how long.
+  std::uint64_t lost_disks = 0;  ///< The roster's count, as last seen.
+  Loan loan;
+  NodeSessions::Poll poll;  ///< Begun after its ranks had finished.
+  std::optional<Millis> polled_at;
+  bool awaits_poll = false;  ///< Nothing else stands in the way of its commit.
+  Status trouble;            ///< Why it is finished but cannot commit.
+  Millis stuck{0};           ///< For how long.
 
   std::uint64_t room() const { return ranks.room() + index_room; }
   bool grew_within(Millis time, Millis now) const {
@@ -82,6 +87,13 @@ struct OpenVersion {
   bool stands_in_line(Millis now) const {
     return (finished() ? !indexed() : ranks.any_queued()) &&
            (!rises || now - rises->second > 2 * timing::node_beat);
+  }
+  /// Whether its ranks wait to hear if they may reuse their blocks.
+  bool awaits_offer() const { return watched && record.base && !record.inherits() && !loan.offer(); }
+  /// See Verdict.
+  TxnId lender() const {
+    return record.base && !record.inherits() && loan.offer() && loan.offer()->ok() ? record.base->txn
+                                                                                   : TxnId::none;
   }
   bool indexed() const { return record.root.valid(); }
   bool finished() const { return indexed() || ranks.all_finished(); }

@@ -6,6 +6,7 @@
 
 #include "archive/names.hpp"
 #include "client/segments/open_index.hpp"
+#include "client/segments/survey.hpp"
 #include "commit/core/look_portions.hpp"
 #include "format/entry.hpp"
 #include "format/frame.hpp"
@@ -46,6 +47,18 @@ bool fits(const Pack& segments, std::uint64_t size) {
 
 format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
 
+/// Empty unless the segment would survive the loss of any of its holders.
+std::optional<commit::Holding> safe_holding(const commit::ClusterMap& map,
+                                            const client::Survey::Finding& finding) {
+  const commit::Holding holding = finding.holding(map);
+  std::ptrdiff_t most_on_one = 0;
+  for (const commit::Holder& holder : holding.holders)
+    most_on_one =
+        std::max(most_on_one, std::ranges::count(holding.holders, holder.node, &commit::Holder::node));
+  if (std::ssize(holding.holders) - most_on_one < holding.placement.data_shards()) return std::nullopt;
+  return holding;
+}
+
 }  // namespace
 
 class PackChecker::Work {
@@ -78,20 +91,34 @@ class PackChecker::Work {
 
   /// For a task whose portion is a look's.
   commit::PackFindings look_for_all(bool borrowed) {
-    std::set<TxnId> owners;
     for (const commit::Portion& step : commit::steps_of_look(task_.portion)) {
-      if (!borrowed && !owners.empty()) break;
+      if (!borrowed && !findings_.lacking.empty()) break;
       task_.portion = step;
       Packs needed;
       if (!succeeds([&] { needed = list_needed(borrowed); })) return index_is_lost();
-      std::erase_if(needed, [&](const auto& pack) { return owners.contains(pack.first.txn); });
-      drop_listed(needed);
-      for (const auto& [owner, packs] : find_lacking(needed)) {
-        owners.insert(owner);
-        findings_.lacking.push_back(packs.begin()->first);
-      }
+      look_for(std::move(needed));
     }
     return findings_;
+  }
+
+  commit::TaskResult find_loan(bool own, const std::function<void()>& before_archive) {
+    const auto map = node().links().map();
+    commit::HoldingSet holdings;
+    for (const commit::Portion& step : commit::steps_of_look(task_.portion)) {
+      task_.portion = step;
+      Packs needed = list_needed(true, own);
+      std::erase_if(needed, [](const auto& pack) { return pack.first.rank == format::index_rank; });
+      const Packs rest = unbuffered(needed, map, [&](const client::Survey::Finding& finding) {
+        findings_.lenders.insert(finding.segment.id.pack.txn);
+        const auto holding = safe_holding(*map, finding);
+        if (holding) holdings.add(*holding);
+        return holding.has_value();
+      });
+      if (rest.empty()) continue;
+      before_archive();
+      look_for(rest);
+    }
+    return {.holdings = holdings.joined(), .packs = findings_};
   }
 
   bool finds_sample() {
@@ -149,7 +176,7 @@ class PackChecker::Work {
   }
 
   // Each pack comes with those of its segments that the version needs.
-  Packs list_needed(bool borrowed = true) {
+  Packs list_needed(bool borrowed = true, bool own = true) {
     Packs needed;
     std::set<TxnId> owners;
     const auto note = [&](const format::SegmentRef& segment) {
@@ -162,9 +189,38 @@ class PackChecker::Work {
     const format::IndexReader index(task_.portion.root, [&](const format::FrameRef& page) {
       return client::decode_page(read_page(page));
     });
-    if (task_.scope != Scope::borrowed) format::visit_segments(index, note, task_.portion.stretch);
+    if (own && task_.scope != Scope::borrowed) format::visit_segments(index, note, task_.portion.stretch);
     if (borrowed) format::visit_borrowed(index, note, task_.portion.stretch);
     return needed;
+  }
+
+  // Leaves out the segments of which the nodes have `enough`.
+  Packs unbuffered(const Packs& needed, const std::shared_ptr<const commit::ClusterMap>& map,
+                   const std::function<bool(const client::Survey::Finding&)>& enough) {
+    Packs rest;
+    std::set<NodeId> silent;
+    client::Survey survey(
+        node().links(), map, [&](NodeId other) { return map->up(other) && !silent.contains(other); },
+        {.silence = commit::timing::node_silence},
+        [&](const std::vector<client::Survey::Finding>& findings) {
+          for (const client::Survey::Finding& finding : findings) {
+            for (const NodeId other : finding.unanswered | std::views::keys) silent.insert(other);
+            if (!enough(finding)) rest[finding.segment.id.pack].push_back(finding.segment);
+          }
+        });
+    for (const format::SegmentRef& segment : needed | std::views::values | std::views::join)
+      survey.add(segment);
+    survey.settle();
+    return rest;
+  }
+
+  // Adds a lacking pack of each version that has none among the findings yet.
+  void look_for(Packs needed) {
+    std::set<TxnId> owners;
+    for (const format::PackId& pack : findings_.lacking) owners.insert(pack.txn);
+    std::erase_if(needed, [&](const auto& pack) { return owners.contains(pack.first.txn); });
+    drop_listed(needed);
+    for (const auto& [owner, packs] : find_lacking(needed)) findings_.lacking.push_back(packs.begin()->first);
   }
 
   bool is_suspect(const format::PackId& pack) const { return task_.suspects.contains(pack); }
@@ -316,6 +372,11 @@ class PackChecker::Work {
 
 commit::PackFindings PackChecker::check(const commit::CheckTask& task, const std::stop_token& stop) {
   return Work(*this, task.is_look() ? own_requests_ : requests_, task, stop).run();
+}
+
+commit::TaskResult PackChecker::find_loan(const commit::LoanTask& task, const std::stop_token& stop,
+                                          const std::function<void()>& before_archive) {
+  return Work(*this, own_requests_, {task.portion, Scope::look}, stop).find_loan(task.own, before_archive);
 }
 
 std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& records,

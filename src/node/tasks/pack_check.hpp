@@ -14,6 +14,9 @@ class PackChecker {
 
   /// Throws if either tier does not say what it has.
   commit::PackFindings check(const commit::CheckTask& task, const std::stop_token& stop);
+  /// Calls `before_archive` only if the buffer does not have it all. Throws as `check` does.
+  commit::TaskResult find_loan(const commit::LoanTask& task, const std::stop_token& stop,
+                               const std::function<void()>& before_archive);
   /// Those of the versions of which this node's own archive lacks a pack. If one has a recorded loss, only
   /// its own packs count. Throws as `check` does.
   std::vector<TxnId> find_unwhole(const std::vector<commit::Record>& records, const std::stop_token& stop);

@@ -225,16 +225,13 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
         if (!only_staged) copies.add(segment, false, up_nodes);
         continue;
       }
-      Mending& mending = all.emplace_back(segment, finding.in_place, commit::Holding{segment.placement});
+      Mending& mending = all.emplace_back(segment, finding.in_place, finding.holding(*map));
       // Ranks wait for this as they do for their own shards.
       if (task.awaited) mending.priority = Priority::checkpoint;
       for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
         const auto slot = map->holders(segment, index);
         if (slot.empty() || !up(slot.front())) continue;
-        if ((finding.in_place >> index & 1) != 0) {
-          mending.holding.holders.push_back(
-              {static_cast<std::uint8_t>(segment.slot_of(index)), slot.front(), finding.boots.at(index)});
-        } else {
+        if ((finding.in_place >> index & 1) == 0) {
           const commit::Group& group = map->groups[segment.placement.group_number()];
           // Once the missed node is up again, nothing tells which of a node's two slots is its own.
           const auto same_holder = [&](const commit::Slot& other) {

@@ -17,6 +17,11 @@ bool is_look(const commit::Task& task) {
   return check != nullptr && check->is_look();
 }
 
+[[noreturn]] void refuse_foreign_archive(const Resources& node, Errc code) {
+  fail(code, "the archive of node {}, {}, has no entry of this cluster; check its url", node.self,
+       node.config.archive.url);
+}
+
 }  // namespace
 
 void TaskRunner::start(commit::TaskId id, commit::Task task,
@@ -30,8 +35,9 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
     const Status status = result.ok() ? result.value().status : result.failure();
     if (!status.ok() && !source.stop_requested()) {
       watch_.doubt();
-      constexpr std::array names = {"index build", "repair",         "drain", "publication", "sweep",
-                                    "audit",       "check of packs", "pause", "bulletin"};
+      constexpr std::array names = {
+          "index build", "repair",         "drain", "publication", "sweep",
+          "audit",       "check of packs", "pause", "bulletin",    "search for borrowed data"};
       spdlog::warn("{} failed: {}", names.at(task.index()), status.message);
     }
     done(result.ok() ? std::move(result.value()) : commit::TaskResult{result.failure()}, source.get_token());
@@ -44,6 +50,7 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
 Pool& TaskRunner::pool_for(const commit::Task& task) {
   if (const auto* build = std::get_if<commit::BuildTask>(&task))
     return build->base ? builds_on_base_ : builds_;
+  if (std::holds_alternative<commit::LoanTask>(task)) return builds_on_base_;
   if (std::holds_alternative<commit::RepairTask>(task)) return mendings_;
   return std::holds_alternative<commit::PublishTask>(task) || is_look(task) ? publications_ : others_;
 }
@@ -72,6 +79,12 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
     drains_.pauses.pause(*pause, stop);
     return {};
   }
+  if (const auto* loan = std::get_if<commit::LoanTask>(&task)) {
+    commit::TaskResult found = checker_.find_loan(*loan, stop, [this] { watch_.demand_usable(); });
+    if (!found.packs.lacking.empty() && !archive_.names_cluster({background_patience, stop}))
+      refuse_foreign_archive(node_, Errc::unavailable);
+    return found;
+  }
   watch_.demand_usable();
   archive_.confirm_url({background_patience, stop});
   if (const auto* log = std::get_if<commit::PublishTask>(&task)) {
@@ -89,11 +102,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   const bool is_ours = archive_.names_cluster({background_patience, stop});
   if (const auto* log = std::get_if<commit::AuditTask>(&task))
     return is_ours ? audit(checker_.archive(), *log, stop) : commit::TaskResult{.lacks_head = true};
-  if (!is_ours) {
-    fail(is_look(task) ? Errc::not_found : Errc::unavailable,
-         "the archive of node {}, {}, has no entry of this cluster; check its url", node_.self,
-         node_.config.archive.url);
-  }
+  if (!is_ours) refuse_foreign_archive(node_, is_look(task) ? Errc::not_found : Errc::unavailable);
   if (const auto* news = std::get_if<commit::BulletinTask>(&task)) {
     const archive::LogEntry entry{news->incarnation, commit::encode_stored(news->payload)};
     archive::write_bulletin(*node_.archive, {news->log_end, entry}, {log_patience, stop});

@@ -41,14 +41,14 @@ class EarlyIndex : public testing::Test, public Rig {
   std::size_t notices = 0;
 };
 
-TEST_F(EarlyIndex, LeavesOneRoundAfterTheLastFinish) {
+TEST_F(EarlyIndex, LeavesThePollAndOneRoundAfterTheLastFinish) {
   hand_in_early();
   EXPECT_EQ(builds.size(), 1);
   finish(0);
   pass(1s);
   EXPECT_EQ(verdicts.at(1).state, State::open);
   finish(1);
-  settle(2);
+  settle(3);
   EXPECT_EQ(verdicts.at(1).state, State::committed);
   EXPECT_EQ(builds.size(), 1);
   EXPECT_EQ(repairs, 0);

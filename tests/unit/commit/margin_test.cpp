@@ -39,6 +39,35 @@ TEST_F(Margin, WithOneShardToSpareTheHoldersAreAskedAfresh) {
   EXPECT_EQ(verdicts.at(1).state, State::committed);
 }
 
+TEST_F(Margin, NodesThatDiedWhileAVersionWaitedDoNotCount) {
+  report(0, writer_of(1, 1));
+  write(2);
+  pass(500ms);
+  dead = {2, 3};
+  ask(query::Abort{verdicts.at(1).txn});
+  pass(500ms);
+  EXPECT_EQ(verdicts.at(2).state, State::open);
+  dead = {3};
+  settle();
+  EXPECT_EQ(verdicts.at(2).state, State::committed);
+}
+
+TEST_F(Margin, ADiskThatIsLostAfterTheSurveyHasItRepeated) {
+  report(0, writer_of(1, 1));
+  settle();
+  shards_after_repair = 3;
+  watch = [this](NodeId, const Relay::Effects&) {
+    if (repairs != 1 || shards_after_repair != 3) return;
+    shards_after_repair = 2;
+    facts[2] = {.capacity_bytes = GiB / 2, .damage = 1};
+    relays[2].pass(timing::node_beat);
+  };
+  report(0, finished(writer_of(1, 1), 2));
+  pass(2s);
+  EXPECT_EQ(shards_after_repair, 2);
+  EXPECT_EQ(verdicts.at(1).state, State::open);
+}
+
 TEST_F(Margin, AHolderThatARecoveryHasFoundIsListedForGood) {
   for (int copies = 0; copies < 2; ++copies) EXPECT_TRUE(ask(query::Relist{0, {{1, 3}}}).status.ok());
   EXPECT_EQ(ask(query::Relist{1, {{1, 3}}}).status.code, Errc::invalid);

@@ -61,6 +61,7 @@ class Rig {
 
   /// Passes a relay's batch to the coordinator, and carries out its other effects.
   void upward(NodeId node) {
+    if (dead.contains(node)) return;
     Relay& relay = relays[node];
     Relay::Effects effects = relay.take(relay.heartbeat_due() ? std::optional(facts[node]) : std::nullopt);
     if (watch) watch(node, effects);
@@ -135,6 +136,7 @@ class Rig {
   Answer answer;                        ///< The last.
   std::map<Ticket, Answer> answers;
   std::optional<NodeId> deaf;
+  std::set<NodeId> dead;      ///< They say nothing.
   bool slow_catalog = false;  ///< A write lasts until `end_write`.
   std::uint8_t shards_after_repair = nodes;
   int repairs = 0;
@@ -145,7 +147,8 @@ class Rig {
   bool log_answers = false;
   bool packs_are_whole = false;  ///< Otherwise no check of packs ends.
   std::function<TaskResult(const SweepTask&)> sweep;
-  std::function<std::optional<TaskResult>(const Task&)> log;  ///< Is given publications and audits.
+  std::function<std::optional<TaskResult>(const LoanTask&)> loan;  ///< Otherwise the archive has it all.
+  std::function<std::optional<TaskResult>(const Task&)> log;       ///< Is given publications and audits.
   std::function<void(NodeId, const Relay::Effects&)> watch;
   std::size_t most_bytes_at_once = 0;  ///< In a batch, or in one step's rulings for a node.
 
@@ -171,6 +174,7 @@ class Rig {
       }
       return built;
     }
+    if (const auto* search = std::get_if<LoanTask>(&task)) return loan ? loan(*search) : TaskResult{};
     if (const auto* order = std::get_if<SweepTask>(&task); order != nullptr && sweep) return sweep(*order);
     if (log && (std::holds_alternative<PublishTask>(task) || std::holds_alternative<AuditTask>(task)))
       return log(task);

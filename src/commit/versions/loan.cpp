@@ -1,0 +1,66 @@
+#include "commit/versions/loan.hpp"
+
+#include "commit/core/look_portions.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Purges go by the age of files, and some come after a week.
+constexpr std::chrono::days oldest_lender{3};
+constexpr Millis least_patience = 3s;
+constexpr std::uint64_t packs_per_ms = 100;
+
+}  // namespace
+
+void Loan::advance(CoordinatorState& state, const Record& heir) {
+  if (found_) return;
+  const bool indexed = heir.root.valid();
+  // What holds that one up may be nothing that the heir borrows.
+  if (indexed && !exact_ && !trouble().ok()) search_.reset();
+  if (!search_ && (!offer_ || (indexed && (!exact_ || state.now >= began_ + timing::task_retry))))
+    start(state, heir);
+  if (!search_) return;
+  if (search_->advance(state.tasks, state.now)) return conclude(state);
+  slow_ =
+      state.now - began_ > least_patience + Millis(packs_of(state.ledger.at(heir.base->txn)) / packs_per_ms);
+  if (slow_ && !offer_) offer_ = Status{Errc::unavailable, "the archive does not show its data"};
+}
+
+void Loan::start(CoordinatorState& state, const Record& heir) {
+  exact_ = heir.root.valid();
+  const Record& subject = exact_ ? heir : state.ledger.at(heir.base->txn);
+  search_.emplace(subject.root, 0, look_parts(subject, state.roster.up_nodes().size()),
+                  [subject, own = !exact_](const Portion& portion) {
+                    return LoanTask{look_portion(subject, portion.part, portion.parts), own};
+                  });
+  search_->prefer(state.settings.self);
+  began_ = state.now;
+}
+
+void Loan::conclude(const CoordinatorState& state) {
+  const PackFindings& findings = search_->findings();
+  const auto is_old = [&](TxnId txn) {
+    const Record* lender = state.ledger.find(txn);
+    return lender == nullptr || state.wall - lender->times.decided > oldest_lender;
+  };
+  Status flaw;
+  if (std::ranges::any_of(findings.lenders, is_old))
+    flaw = failure(Errc::refused, "some of its data is over {} days old", oldest_lender.count());
+  if (!findings.lacking.empty()) flaw = {Errc::refused, "some of its data is safe in neither tier"};
+  if (!offer_) offer_ = flaw;
+
+  found_ = exact_ || findings.lacking.empty();
+  holdings_ = search_->holdings();
+  if (exact_) {
+    for (const format::PackId& pack : findings.lacking) lacking_.insert(pack.txn);
+  }
+  search_.reset();
+}
+
+Status Loan::trouble() const {
+  if (!search_ || (!slow_ && search_->trouble().ok())) return {};
+  return failure(Errc::unavailable, "what it inherits has yet to be found in the buffer or the archive: {}",
+                 search_->trouble().ok() ? "there is no answer" : search_->trouble().message);
+}
+
+}  // namespace cairn::commit

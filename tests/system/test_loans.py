@@ -1,0 +1,49 @@
+"""A version borrows only bytes that have been found since it opened."""
+
+import pytest
+from faults.cluster import Cluster
+from support import ABORTED, REFUSED, MiB, Start, block, content, digests, job_of, newest, put_cold
+from test_lost_packs import FLAGS, Folder, delete, packs, put_persisted
+from test_reuse import save
+
+
+@pytest.fixture
+def cluster(start: Start) -> Cluster:
+    return start(*FLAGS)
+
+
+def test_no_version_commits_on_a_purge_that_nobody_has_noticed(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    delete(packs(cluster, "0-*"))
+    heir = cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1, code=None)
+    assert heir.code in (ABORTED, REFUSED) and "without" in heir.err
+    assert newest(cluster, "r") == 1
+
+
+def test_a_buffered_base_lends_through_an_outage(cluster: Cluster) -> None:
+    put_persisted(cluster, 1)
+    cluster.set_archive("outage=1")
+    cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1)
+    same = cluster.run("get", "r", 2, "data").out == content("r", 1, MiB)
+    assert same
+
+
+@pytest.mark.parametrize("evicted", [[1], [1, 2, 3]])
+def test_a_save_sends_again_what_only_a_silent_archive_has(cluster: Cluster, evicted: list[int]) -> None:
+    folder = Folder(cluster, evict=False)
+    for version in evicted:
+        cluster.run("evict", "r", version)
+    cluster.set_archive("outage=1")
+    saved = cluster.run("save", "r", "next", folder.path, "--base", "restart", "--job", "job")
+    assert "everything is sent" in saved.err
+    folder.check()
+
+
+def test_so_does_a_job_that_reuses_blocks(cluster: Cluster) -> None:
+    with job_of(cluster, "r", 2) as job:
+        save(job, 1)
+        cluster.run("persist", "r", 1)
+        cluster.run("evict", "r", 1)
+        cluster.set_archive("outage=1")
+        sent, reused = save(job, 2)
+    assert reused == 0 and digests(cluster, "r", 2) == sent
