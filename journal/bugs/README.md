@@ -199,6 +199,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A version was acknowledged on a base whose loss was already known](heir-of-a-base-that-drains-again.md)
 - [An heir was given up though all that it borrowed had survived](heir-of-a-partly-lost-base.md)
 - [A backup that was cut short stayed so](interrupted-copy-stays-cut.md)
+- [`--keep-every` kept a lost version in place of a sound one](keep-every-counts-a-lost-version.md)
 - [`--keep-every` deleted the steps that it named](keep-every-counts-ids.md)
 - [`--keep-within 1M` kept one minute](keep-within-reads-months-as-minutes.md)
 - [The buffer dropped the last copy of a version that the archive had lost](last-copy-is-dropped.md)
@@ -222,15 +223,18 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A prune overtook a reader of the newest version](prune-overtakes-a-restart.md)
 - [An old, pruned record took the ID of a later version](pruned-record-hides-a-version.md)
 - [Prunes came back over a gap](prunes-come-back-over-a-gap.md)
+- [A version was evicted seconds after its packs had been purged](purge-after-look-evicts-last-copy.md)
 - [After a purge, the search for stray packs kept failing](purge-stops-the-search-for-strays.md)
 - [A purge of old files took today's checkpoint](purge-takes-the-newest-with-its-base.md)
 - [Readers made the store forget a job's restore](readers-push-out-a-restore.md)
 - [A restart deleted staged copies that were the only ones](restart-deletes-staged-copies.md)
 - [A restart deleted the only copy of a version](restart-drops-the-only-staged-copy.md)
 - [Other jobs' restores made the store forget one](restores-push-out-a-restore.md)
+- [`rm` took the last whole version](rm-takes-the-last-whole-version.md)
 - [A node with a wrong clock could not use S3](s3-clock-skew.md)
 - [An S3 server that failed only on trailers stopped the drain](s3-fails-on-trailers.md)
 - [An S3 server that pages by marker made the archive unreadable](s3-listing-by-marker.md)
+- [A pack with wrong bytes cost the last good copy](same-size-damage-takes-the-last-copy.md)
 - [A version that was saved on a base borrowed packs that a purge had taken](save-borrows-a-lost-pack.md)
 - [A version that had a loss was evicted with no look for more](second-purge-is-evicted-unseen.md)
 - [A request that had waited for its turn was refused for its date](signed-before-waiting.md)

@@ -43,9 +43,10 @@ def test_calls_on_a_file_system(start: Start, tmp_path: Path) -> None:
     counts = [calls()]
     folder = persist_packs(cluster, archive / "data", PACKS)
     counts.append(calls())
+    put(cluster, "r", 2, 100, "--take-over")  # Or it would be the restart point, which is read back.
     cluster.run("evict", "r", 1)
     counts.append(calls())
-    prune(cluster, folder)
+    prune(cluster, folder, 3)
     counts.append(calls())
     print("drain, evict, prune:", [after - before for before, after in zip(counts, counts[1:])])
     samples = 1 + (time.monotonic() - began) / SAMPLE_PERIOD_S

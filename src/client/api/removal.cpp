@@ -19,17 +19,17 @@ commit::query::Remove plan_removal(const Run& run, std::optional<VersionId> vers
   if (!poll(context.options.timeout, [&] { return (plan = context.ask(question)).waits_for.empty(); }))
     fail(Errc::unavailable, "nothing is deleted, as {}; try again later, or give a longer --timeout",
          plan.waits_for);
-  // As before a prune. If the fallback proves lost, the order spares the next.
-  if (plan.records.size() > 1 && plan.records.back().archived()) {
-    const auto checked =
-        attempt([&] { confirm_archived(context, plan.records.back(), "nothing is deleted"); });
-    if (!checked.ok() && !archive::in_cold_storage(checked.failure())) raise(checked.failure());
-  }
   return {run.name(), version, plan.records.at(0).txn};
 }
 
 void remove_planned(const Run& run, const commit::query::Remove& order) {
   Context& context = *RunHandle::of(run).context;
+  // As before a prune. If the fallback proves lost, the next plan has another, or spares the version.
+  for (bool confirmed = !order.version; !confirmed;) {
+    const commit::Answer plan = context.ask(commit::query::PlanRemove{order.run, order.version});
+    confirmed = plan.records.size() < 2 ||
+                confirm_fallback(context, plan.records.back(), plan.fallback_alone, "nothing is deleted");
+  }
   commit::Answer answer;
   if (poll(context.options.timeout, [&] { return (answer = context.ask(order)).waits_for.empty(); })) return;
   if (answer.records.empty()) fail(Errc::unavailable, "nothing is deleted, as {}", answer.waits_for);

@@ -15,14 +15,10 @@ PruneReport Run::prune(const Retention& rule, bool dry_run) const {
   for (VersionId from = 0;;) {
     commit::Answer plan = context.ask(query::PlanPrune{name(), rule, from});
     if (!dry_run && !plan.prune.pruned.empty()) {
-      // A loss of the version that the run would fall back on changes the plan.
-      if (!plan.records.empty() && plan.records.front().archived()) {
-        const char* outcome = report.pruned.empty() ? "nothing is pruned" : "nothing more is pruned";
-        const auto checked =
-            attempt([&] { client::confirm_archived(context, plan.records.front(), outcome); });
-        if (!checked.ok() && !archive::in_cold_storage(checked.failure())) raise(checked.failure());
-        if (!plan.records.front().archived()) continue;
-      }
+      const char* outcome = report.pruned.empty() ? "nothing is pruned" : "nothing more is pruned";
+      if (!plan.records.empty() &&
+          !client::confirm_fallback(context, plan.records.front(), plan.fallback_alone, outcome))
+        continue;
       plan.prune =
           context.ask(query::Prune{name(), rule, std::move(plan.prune.pruned), from, plan.next_id}).prune;
     }

@@ -7,9 +7,10 @@ namespace cairn::client {
 
 /// As Run::persist.
 bool persist(Context& context, commit::Record record, Millis limit);
-/// Has the archive checked for a version that counts as persisted, and brings the record up to date. Throws
-/// Unavailable, beginning with `refusal`, if the archive does not say.
-void confirm_archived(Context& context, commit::Record& record, std::string_view refusal);
+/// Has the archive checked for the version that a plan to delete falls back on, and may leave `alone`.
+/// Returns false if that proves lost, so a new plan is needed. Throws Unavailable, beginning with `refusal`,
+/// if the archive does not say.
+bool confirm_fallback(Context& context, commit::Record fallback, bool alone, std::string_view refusal);
 /// Has the archive checked. Throws Refused if it lacks some of the version, and Unavailable if it does not
 /// say.
 void demand_persisted(Context& context, commit::Record record);

@@ -15,6 +15,9 @@ constexpr int life_in_looks = 10;
 constexpr std::uint64_t packs_per_ms_of_life = 10;
 constexpr Millis shortest_life = 250ms;
 constexpr Millis longest_life = 30s;
+// No eviction comes later than this after the archive's last answer.
+constexpr Millis fresh_for = 1s;
+constexpr std::uint64_t glanced_segments = 4096;
 // It serves only the evictions that it was made for: after this long with no question, the next need a new
 // one.
 constexpr Millis longest_pause = timing::node_silence;
@@ -51,6 +54,13 @@ std::optional<TaskResult> EvictionLeases::Tries::take_result() {
   std::optional<TaskResult> result = (*ended)->result();
   running.erase(ended);
   return result;
+}
+
+// A slow glance could not follow on without a gap, so it begins as late as it can.
+void EvictionLeases::Look::refresh(Millis now, Millis took) {
+  untold = true;
+  fresh_until = now + fresh_for;
+  glance_at = took < fresh_for / 2 ? now + fresh_for / 2 : fresh_until;
 }
 
 // The run's next version need not be an heir, as after a job has gone back.
@@ -112,8 +122,10 @@ EvictionLeases::Lease EvictionLeases::ask(TxnId txn) {
     Look& look = looks_[subject];
     if (const auto& loss = state_.ledger.at(subject.first).loss; look.loss != loss) look = {.loss = loss};
     look.asked = state_.now;
-    look.untold = false;
-    const Millis left = std::max(look.good_until - state_.now, 0ms);
+    // Behind a busy catalog, a node that waits may never ask in time.
+    if (std::exchange(look.untold, false))
+      look.fresh_until = std::max(look.fresh_until, state_.now + shortest_life);
+    const Millis left = std::max(std::min(look.good_until, look.fresh_until) - state_.now, 0ms);
     lease.time = std::exchange(first, false) ? left : std::min(lease.time, left);
     lease.stuck |= look.stuck && left == 0ms;
   }
@@ -122,11 +134,40 @@ EvictionLeases::Lease EvictionLeases::ask(TxnId txn) {
 
 void EvictionLeases::start_looks() {
   for (auto& [subject, look] : looks_) {
+    glance_if_due(subject, look);
     if (!look.parts.empty() || look.asked < look.renew_at) continue;
     look.began = look.answered = state_.now;
     look.trouble = {};
     look.parts.resize(look_parts(state_.ledger.at(subject.first), state_.roster.up_nodes().size()));
     try_if_due(subject, look);
+  }
+}
+
+void EvictionLeases::glance_if_due(const Subject& subject, Look& look) {
+  if (!look.glance.running.empty() || look.asked < look.glance_at ||
+      look.good_until <= std::max(look.fresh_until, state_.now))
+    return;
+  const Record& record = state_.ledger.at(subject.first);
+  const std::uint64_t segments = std::max(segments_of(record), record.totals.bytes / limits::segment_bytes);
+  const format::Stretch first{0, static_cast<std::uint32_t>(1 + segments / glanced_segments)};
+  look.glance.add(state_, {.portion = {.root = record.root, .stretch = first},
+                           .scope = subject.second ? CheckTask::Scope::look : CheckTask::Scope::own_look,
+                           .glances = true});
+}
+
+// Whatever is amiss is left to a new look.
+void EvictionLeases::collect_glance(Look& look) {
+  if (look.glance.running.empty()) return;
+  const Millis took = state_.now - look.glance.last_began;
+  const std::optional<TaskResult> result = look.glance.take_result();
+  if (!result) {
+    if (took > stuck_after) look.renew_at = 0ms;
+    if (took > longest_life) look.glance.running.clear();
+  } else if (result->status.ok() && result->packs.lacking.empty()) {
+    look.refresh(state_.now, took);
+  } else {
+    look.good_until = look.renew_at = 0ms;
+    if (result->status.ok()) look.parts.clear();
   }
 }
 
@@ -165,10 +206,13 @@ void EvictionLeases::collect(bool may_record) {
     const Record& record = state_.ledger.at(subject.first);
     return record.loss != look.loss || !is_watched(state_.ledger, record) ||
            state_.now >
-               look.asked + (!look.parts.empty() || (awaited && look.untold) ? wanted_for : longest_pause);
+               look.asked + (!look.parts.empty() || !look.glance.running.empty() || (awaited && look.untold)
+                                 ? wanted_for
+                                 : longest_pause);
   });
   std::erase_if(heirs_, [this](const auto& entry) { return state_.now > entry.second.asked + wanted_for; });
   for (auto& [subject, look] : looks_) {
+    collect_glance(look);
     if (!look.parts.empty()) collect(subject, look, may_record);
   }
 }
@@ -215,11 +259,16 @@ void EvictionLeases::collect(const Subject& subject, Look& look, bool may_record
   const Millis life =
       std::clamp(std::max(life_in_looks * (state_.now - look.began), by_size), shortest_life, longest_life);
   look.asked = state_.now;
-  look.untold = true;
   look.good_until = state_.now + life;
   look.renew_at = state_.now + life / 2;
   look.stuck = look.repeated = false;
   look.parts.clear();
+  // The first answers of a look with many rounds may be old by now.
+  if (findings.lacking.empty() && findings.requests > CheckTask::packs_at_once &&
+      state_.now - look.began > fresh_for)
+    return glance_if_due(subject, look);
+  look.glance.running.clear();
+  look.refresh(state_.now, state_.now - look.began);
 }
 
 void EvictionLeases::describe(Health& health) const {

@@ -55,6 +55,12 @@ class EvictionLeases {
     Millis last_silent{0};
     Millis good_until{0};
     Millis renew_at{0};
+    /// Till `good_until`, a glance at a few packs is enough to make it fresh again.
+    Millis fresh_until{0};
+    Millis glance_at{0};
+    Tries glance;
+
+    void refresh(Millis now, Millis took);
   };
   /// A version, and whether the look is for what it borrows too.
   using Subject = std::pair<TxnId, bool>;
@@ -66,6 +72,8 @@ class EvictionLeases {
 
   std::vector<const Record*> nearest_heirs(const Record& base);
   std::vector<Subject> subjects_for(TxnId txn);
+  void glance_if_due(const Subject& subject, Look& look);
+  void collect_glance(Look& look);
   void try_if_due(const Subject& subject, Look& look);
   void collect(const Subject& subject, Look& look, bool may_record);
 

@@ -89,10 +89,11 @@ bool PackAudit::checked_borrowed(const Record& record) {
   return false;
 }
 
-bool PackAudit::knows_fallback(const std::string& run) {
+bool PackAudit::knows_fallback(const std::string& run, bool alone) {
   const Record* fallback = fallback_of(state_.ledger, run);
   if (fallback == nullptr || fallback->loss || just_whole_.contains(fallback->txn)) return true;
-  doubts_.try_emplace(run, Doubt{state_.random()});
+  const Doubt doubt{state_.random(), alone};
+  if (Doubt& known = doubts_.try_emplace(run, doubt).first->second; alone && !known.alone) known = doubt;
   return false;
 }
 
@@ -101,7 +102,8 @@ void PackAudit::check_fallbacks() {
   const auto settle = [this](const std::string& run, Doubt& doubt) {
     if (state_.now < doubt.due) return false;
     if (const Record* fallback = fallback_of(state_.ledger, run); fallback != nullptr && !fallback->loss) {
-      const std::optional<Status> checked = outcome({fallback->txn, doubt.call});
+      const std::optional<Status> checked =
+          outcome({.txn = fallback->txn, .call = doubt.call, .reads_evicted = doubt.alone});
       if (!checked) return false;
       doubt.due = state_.now + rest_after_loss;
       if (!checked->ok() && !archive::in_cold_storage(*checked)) return false;
@@ -115,7 +117,8 @@ void PackAudit::check_fallbacks() {
 }
 
 std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
-  const auto [entry, fresh] = requests_.try_emplace({query.txn, query.call}, Request{query.reads});
+  const auto [entry, fresh] =
+      requests_.try_emplace({query.txn, query.call}, Request{query.reads, query.reads_evicted});
   entry->second.asked = state_.now;
   if (fresh) wanted_.insert(query.txn);
   const std::optional<Status> outcome = entry->second.outcome;
@@ -155,14 +158,14 @@ void PackAudit::start(const Record& record, CheckTask task) {
   const Portion slice = sample_of(record, state_.random());
   // Every portion of a small table reads all of it, so only uploads are cut finely.
   const std::size_t nodes = state_.roster.up_nodes().size();
+  const bool moves_data = task.mends || task.reads || task.reads_evicted;
   const std::size_t parts =
-      task.mends || task.reads ? std::min(nodes, packs_of(record)) : std::min(nodes, samples_in(record));
+      moves_data ? std::min(nodes, packs_of(record)) : std::min(nodes, samples_in(record));
   const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
                                           record.base ? record.totals.bytes / limits::segment_bytes : 0);
   // With nothing to read or mend, a large version needs only a look, which can go by listings.
   const std::uint32_t lookers = look_parts(record, nodes);
-  const bool looks =
-      task.scope == Scope::whole && !task.mends && !task.reads && task.suspects.empty() && lookers > 1;
+  const bool looks = task.scope == Scope::whole && !moves_data && task.suspects.empty() && lookers > 1;
   const auto make = [=, &ledger = state_.ledger, txn = record.txn](const Portion& portion) {
     CheckTask part = task;
     part.portion = sample ? slice : portion;
@@ -191,6 +194,7 @@ void PackAudit::start_whole(const Record& record) {
   }
   for (auto& [key, request] : requests_for(record.txn)) {
     task.reads |= request.reads && !request.outcome;
+    task.reads_evicted |= request.reads_evicted && !request.outcome;
     request.started = true;
   }
   wanted_.erase(record.txn);

@@ -33,8 +33,8 @@ class PackAudit {
   /// The publisher has just found all of it.
   void found_whole(TxnId txn) { just_whole_.insert(txn); }
   /// Whether the run's fallback has just been found whole, or is known not to be. If not, it is checked, and
-  /// take_checked_runs then gives the run.
-  bool knows_fallback(const std::string& run);
+  /// take_checked_runs then gives the run. If it is to be left `alone`, what has been evicted of it is read.
+  bool knows_fallback(const std::string& run, bool alone);
   std::set<std::string> take_checked_runs() { return std::exchange(checked_runs_, {}); }
   /// How a check ended that began after the first such query, or empty if it has not yet.
   std::optional<Status> outcome(const query::CheckArchived& query);
@@ -50,12 +50,14 @@ class PackAudit {
   };
   struct Request {
     bool reads = false;
+    bool reads_evicted = false;
     bool started = false;
     std::optional<Status> outcome;
     Millis asked{0};
   };
   struct Doubt {
     std::uint64_t call = 0;
+    bool alone = false;
     Millis due{0};
   };
   using Requests = std::map<std::pair<TxnId, std::uint64_t>, Request>;

@@ -106,6 +106,14 @@ const Record* fallback_of(const Ledger& ledger, const std::string& run) {
   return best;
 }
 
+bool leaves_fallback_alone(const Ledger& ledger, const std::string& run,
+                           const std::vector<VersionId>& pruned) {
+  return std::ranges::count_if(ledger.run(run).readable, [&](const auto& entry) {
+           const Record& record = ledger.at(entry.second);
+           return record.archived() && !record.unfit && !std::ranges::binary_search(pruned, record.version);
+         }) < 2;
+}
+
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended) {
   Record record = state.ledger.at(txn);
   std::optional<ArchiveLoss> loss = loss_from(state.ledger, record, findings, mended);

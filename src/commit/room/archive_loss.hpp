@@ -31,6 +31,9 @@ Room with_kept(const CoordinatorState& state, Room room);
 /// that has been found whole. It has a loss only if all that are persisted have one, and is null if there is
 /// none.
 const Record* fallback_of(const Ledger& ledger, const std::string& run);
+/// Whether the archive would have no second fit version of the run without those, which are in order.
+bool leaves_fallback_alone(const Ledger& ledger, const std::string& run,
+                           const std::vector<VersionId>& pruned);
 
 void describe_archive_losses(const Ledger& ledger, Health& health);
 

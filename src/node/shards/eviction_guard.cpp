@@ -16,12 +16,11 @@ constexpr Millis reprieve_lasts = 60s;
 constexpr Millis shortest_rest = 5ms;
 constexpr Millis longest_rest = 100ms;
 
-// A slow look holds for long. The node asks about all that it could evict in that time, so that the looks run
-// side by side and its writers wait for them once.
+// The node asks about all that it could evict while a look is fresh, so that the looks run side by side and
+// its writers wait for them once.
 constexpr Millis time_per_version = 16ms;
 constexpr std::uint64_t bytes_per_ms = MiB;
 constexpr std::size_t least_ahead = 16;
-constexpr std::size_t most_ahead = 256;
 
 bool restart_needs(const commit::Answer& answer, TxnId txn) {
   return answer.spared.contains(txn) || answer.bases.contains(txn);
@@ -88,24 +87,24 @@ commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& sto
     if (stop.stop_requested()) return {};
   }
   review_at_ = after(review_period);
-  std::set<TxnId> txns;
+  std::set<TxnId> soon;
   if (evicts()) {
     const std::uint64_t bytes = foresight_.count() * bytes_per_ms;
-    const auto most = std::clamp<std::size_t>(foresight_ / time_per_version, least_ahead, most_ahead);
+    const auto most = std::max<std::size_t>(foresight_ / time_per_version, least_ahead);
     lock.unlock();
-    txns = node_.store.next_evicted(bytes, most);
+    soon = node_.store.next_evicted(bytes, most);
     lock.lock();
   }
   unasked_ = false;
   // The puts may have been given up, or another version may have made their room.
   std::erase_if(awaited_, [](const auto& asked) { return Clock::now() > asked.second + eviction_lasts; });
+  std::set<TxnId> txns = bases_;
   std::ranges::copy(awaited_ | std::views::keys, std::inserter(txns, txns.end()));
-  txns.insert(bases_.begin(), bases_.end());
   std::set<TxnId> ahead = ahead_;
   for (const auto& [txn, may_stay] : surplus_ | std::views::take(most_surplus_asked))
     (may_stay ? ahead : txns).insert(txn);
   std::erase_if(cleared_, [](const auto& until) { return Clock::now() >= until.second; });
-  return {{txns.begin(), txns.end()}, {ahead.begin(), ahead.end()}};
+  return {{txns.begin(), txns.end()}, {ahead.begin(), ahead.end()}, {soon.begin(), soon.end()}};
 }
 
 void EvictionGuard::note_leases(const commit::query::MayEvict& question, const commit::Answer& answer) {

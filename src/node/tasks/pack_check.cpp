@@ -72,6 +72,7 @@ class PackChecker::Work {
                   }} {}
 
   commit::PackFindings run() {
+    if (task_.glances) return glance();
     if (task_.is_look()) return look_for_all(task_.scope == Scope::look);
     Packs needed;
     if (task_.scope == Scope::borrowed) {
@@ -79,12 +80,14 @@ class PackChecker::Work {
     } else if (!succeeds([&] { needed = list_needed(); })) {
       return index_is_lost();
     }
+    if (task_.reads_evicted)
+      evicted_ = unbuffered(needed, node().links().map(), &client::Survey::Finding::readable);
     std::map<TxnId, Packs> lacking = find_lacking(needed);
     for (auto& [owner, packs] : lacking) {
       if (task_.mends) mend(owner, packs);
       if (!packs.empty()) findings_.lacking.push_back(packs.begin()->first);
     }
-    if (task_.scope == Scope::whole || task_.scope == Scope::borrowed) sync(needed);
+    if (task_.scope != Scope::sample && task_.only_of == TxnId::none) sync(needed);
     findings_.requests = requests_;
     return findings_;
   }
@@ -98,6 +101,17 @@ class PackChecker::Work {
       if (!succeeds([&] { needed = list_needed(borrowed); })) return index_is_lost();
       look_for(std::move(needed));
     }
+    findings_.requests = requests_ + listed_.size();
+    return findings_;
+  }
+
+  // A purge by age begins with the pack that was drained first.
+  commit::PackFindings glance() {
+    const Packs needed = list_needed(task_.scope == Scope::look);
+    Packs sample(needed.begin(), std::ranges::next(needed.begin(), 1, needed.end()));
+    std::ranges::sample(needed, std::inserter(sample, sample.end()), commit::CheckTask::packs_at_once - 1,
+                        std::mt19937_64(random_u64()));
+    look_for(std::move(sample));
     return findings_;
   }
 
@@ -181,6 +195,7 @@ class PackChecker::Work {
     std::set<TxnId> owners;
     const auto note = [&](const format::SegmentRef& segment) {
       const format::PackId& pack = segment.id.pack;
+      if (task_.only_of != TxnId::none && pack.txn != task_.only_of) return;
       // A purge takes one version's packs together, so a sample has one of each version that it borrows from.
       const bool sampled = task_.scope == Scope::sample &&
                            (owners.insert(pack.txn).second || needed.contains(pack) || is_suspect(pack));
@@ -224,7 +239,9 @@ class PackChecker::Work {
   }
 
   bool is_suspect(const format::PackId& pack) const { return task_.suspects.contains(pack); }
-  bool reads(const format::PackId& pack) const { return task_.reads || is_suspect(pack); }
+  bool reads(const format::PackId& pack) const {
+    return task_.reads || is_suspect(pack) || evicted_.contains(pack);
+  }
 
   bool is_archived(const format::PackId& id, const Pack& segments) {
     const std::uint64_t size = checker_.archive_->size_of(object_name(id), patience_).value_or(0);
@@ -365,6 +382,7 @@ class PackChecker::Work {
   std::atomic<bool> answered_ = false;  ///< By the archive.
   std::mutex mutex_;
   commit::PackFindings findings_;
+  Packs evicted_;
   bool lists_ = true;  ///< Until a listing has failed.
   std::set<std::string> listed_folders_;
   std::unordered_map<std::size_t, std::uint64_t> listed_;  ///< Sizes, by the names' hashes, to save memory.

@@ -37,7 +37,7 @@ class PackChecker {
   /// As many requests as the drain makes at once. A segment that is read counts against the memory.
   Background requests_{node_.memory.pack_checks, 48};
   /// For find_unwhole and looks, which must not wait behind a check that reads or mends.
-  Background own_requests_{MiB, 48};
+  Background own_requests_{MiB, commit::CheckTask::packs_at_once};
   Background versions_{MiB, 16};
   std::mutex mutex_;
   Lru<TxnId, Instant> found_whole_{64};  ///< Until when that counts.

@@ -99,6 +99,8 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
     if (!log->appends && result.status.ok() && !result.superseded) compare_({log_patience, stop});
     return result;
   }
+  if (const auto* look = std::get_if<commit::CheckTask>(&task); look != nullptr && look->glances)
+    return {.packs = checker_.check(*look, stop)};
   const bool is_ours = archive_.names_cluster({background_patience, stop});
   if (const auto* log = std::get_if<commit::AuditTask>(&task))
     return is_ours ? audit(checker_.archive(), *log, stop) : commit::TaskResult{.lacks_head = true};

@@ -19,6 +19,11 @@ class Clearances : public testing::Test {
     rig.watch = [this](NodeId node, const Relay::Effects& effects) {
       for (const auto& [id, task] : effects.started) {
         const auto* check = std::get_if<CheckTask>(&task);
+        if (check != nullptr && check->reads) reads.push_back(check->only_of);
+        if (check != nullptr && (check->glances || check->reads)) {
+          if (const auto& result = check->reads ? read : glanced) rig.relays[node].finished(id, *result);
+          continue;
+        }
         if (check != nullptr && check->is_look())
           parts[check->portion.part] = looks[check->portion.root.segment.id.pack.txn] = {node, id, *check};
       }
@@ -70,6 +75,9 @@ class Clearances : public testing::Test {
 
   Rig rig;
   bool log_answers = true;
+  std::optional<TaskResult> glanced = TaskResult{};
+  std::optional<TaskResult> read = TaskResult{};
+  std::vector<TxnId> reads;
   std::map<TxnId, Look> looks;  ///< The latest for each.
   std::map<std::uint32_t, Look> parts;
 };
@@ -203,11 +211,36 @@ TEST_F(Clearances, ALookClearsOnlyItsOwnVersionAndNotForEver) {
 TEST_F(Clearances, ASlowLookHoldsOnlyWhileNodesGoOnAsking) {
   EXPECT_FALSE(clears(1, 3s));
   end_look(1);
-  for (int turn = 0; turn < 100; ++turn) ASSERT_TRUE(clears(1));
+  for (int turn = 0; turn < 100; ++turn) ASSERT_TRUE(clears(1, 100ms));
   rig.pass(1500ms);
   EXPECT_FALSE(clears(1, 1s));
   end_look(1);
   EXPECT_TRUE(clears(1));
+}
+
+TEST_F(Clearances, ASlowLookClearsNothingOnceAGlanceIsSilentOrMissesAPack) {
+  for (const VersionId version : {1, 2}) {
+    glanced = TaskResult{};
+    EXPECT_FALSE(clears(version, 3s));
+    end_look(version);
+    for (int turn = 0; turn < 20; ++turn) ASSERT_TRUE(clears(version, 100ms));
+    glanced = version == 1 ? std::nullopt : std::optional(TaskResult{.packs = {{{txn_of(2)}}}});
+    for (int turn = 0; turn < 10; ++turn) clears(version);
+    EXPECT_FALSE(clears(version, 10s));
+  }
+}
+
+TEST_F(Clearances, OnlyARestartPointThatAPutWaitsForIsReadBack) {
+  rig.ask(query::MayEvict{.txns = {txn_of(1)}, .soon = {txn_of(2), txn_of(3)}});
+  rig.settle();
+  for (const VersionId version : {1, 2, 3}) end_look(version);
+  EXPECT_THAT(rig.ask(query::MayEvict{.txns = {txn_of(1)}, .soon = {txn_of(2), txn_of(3)}}).cleared,
+              testing::ElementsAre(testing::Key(txn_of(1)), testing::Key(txn_of(2))));
+  EXPECT_THAT(reads, testing::IsEmpty());
+  read = TaskResult{.packs = {.lacking = {{txn_of(3)}}, .corrupt = true}};
+  EXPECT_FALSE(clears(3, 500ms));
+  EXPECT_THAT(reads, testing::Contains(txn_of(3)));
+  EXPECT_TRUE(rig.ask(query::ByTxn{txn_of(3)}).records.at(0).loss.value().corrupt);
 }
 
 TEST_F(Clearances, ALookAwaitsTheNextQuestionOnlyOfANodeThatWaits) {

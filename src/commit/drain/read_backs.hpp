@@ -1,0 +1,38 @@
+// Before the buffer gives up its copy of what a restart point needs, the archive's is read back, since a pack
+// may have the right size and wrong bytes. See journal/last-good-copy.md.
+#pragma once
+
+#include "commit/protocol/queries.hpp"
+#include "commit/room/room_ahead.hpp"
+
+namespace cairn::commit {
+
+class ReadBacks {
+ public:
+  explicit ReadBacks(CoordinatorState& state) : state_(state) {}
+
+  /// Unlike restart_need, it takes for a base any version that may be one.
+  RestartNeed need(TxnId txn) const;
+  /// OK if no read stands in the way of its eviction. Otherwise the read's last failure, if any. Ask again
+  /// and again, or the read is dropped.
+  std::optional<Status> ask(TxnId txn, bool starts);
+  /// Whether others should be evicted first.
+  bool is_slow(TxnId txn) const;
+  /// See EvictionLeases::collect.
+  void collect(bool may_record);
+  void describe(Health& health) const;
+
+ private:
+  struct Read {
+    TxnId point;
+    Spread spread;
+    Millis began;
+    Millis asked;
+    std::optional<Millis> took;
+  };
+
+  CoordinatorState& state_;
+  std::map<TxnId, Read> reads_;
+};
+
+}  // namespace cairn::commit

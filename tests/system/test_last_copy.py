@@ -1,0 +1,63 @@
+"""The last good copy goes only after a look that could have seen the fault."""
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import REFUSED, MiB, Start, block, check, damage, info, largest, put, put_cold, wait_state
+from test_lost_packs import FLAGS, Folder, alone, check_alone, delete, packs, put_persisted
+
+
+@pytest.fixture
+def cluster(start: Start) -> Cluster:
+    return start(*FLAGS)
+
+
+def test_a_restart_point_is_read_back_before_writers_evict_it(cluster: Cluster) -> None:
+    put_persisted(cluster, 1, 16 * MiB)
+    damage(largest(packs(cluster)))
+    put(cluster, "other", 1, 56 * MiB)
+    cluster.run("persist", "r", 1)
+    check_alone(cluster, 1, 16 * MiB)
+
+
+def test_so_is_what_it_borrows_before_an_order_evicts_that(cluster: Cluster) -> None:
+    folder = Folder(cluster, evict=False)
+    damage(largest(folder.first_packs))
+    assert cluster.run("evict", "r", 1, code=None).code in (0, REFUSED)  # It may be drained again by then.
+    cluster.run("persist", "r", 3)
+    folder.check(*alone(cluster))
+
+
+@pytest.mark.parametrize("command", ["prune", "retain", "rm"])
+def test_no_deletion_leaves_only_a_version_with_wrong_bytes(cluster: Cluster, command: str) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    put_cold(cluster, "r", 2, 2 * MiB)
+    damage(largest(packs(cluster)))
+    if command == "rm":
+        cluster.run("rm", "r", 1, "--yes", code=REFUSED)
+    else:
+        cluster.run(command, "r", "--keep-last", 1)
+    wait_for("the decision", lambda: "lost" == info(cluster, "r", 2)["state"] or not info(cluster, "r", 1))
+    check(cluster, "r", 1, MiB)
+
+
+def test_rm_looks_at_each_version_that_the_run_would_fall_back_on(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    put_cold(cluster, "r", 2, 2 * MiB)
+    cluster.run("put", "r", 3, block(cluster, "more", b"x"), "--base", 2)
+    cluster.run("persist", "r", 3)
+    delete([largest(packs(cluster))])
+    cluster.run("rm", "r", 1, "--yes", code=REFUSED)
+    check(cluster, "r", 1, MiB)
+
+
+def test_a_lost_version_takes_the_place_of_none_with_its_step(cluster: Cluster) -> None:
+    put(cluster, "r", 1, MiB, "--step", 1000)
+    put(cluster, "r", 2, 2 * MiB, "--step", 1000, "--history", "branch")
+    put(cluster, "r", 3, MiB, "--step", 1001)
+    cluster.run("persist", "r", 3)
+    cluster.run("evict", "r", 2)
+    assert cluster.json("prune", "r", "--keep-every", 1000, "--dry-run")["pruned"] == [1]
+    delete([largest(packs(cluster))])
+    cluster.run("persist", "r", 2, code=1)
+    wait_state(cluster, "r", 2, "lost")
+    assert cluster.json("prune", "r", "--keep-every", 1000)["pruned"] == []
