@@ -136,6 +136,22 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A hidden mapping was saved in two states, and a closed file aborted a save](unseen-mapping-on-a-network-folder.md)
 - [Where time stamps have whole seconds, a file was saved in two states](whole-second-stamps.md)
 
+## Unchanged programs
+
+- [`cairn exec` dropped a checkpoint that no meeting followed](exec-drops-ended-checkpoint.md)
+- [The watchers of `cairn exec` took the wrong files for one checkpoint](exec-watchers-misjudge.md)
+- [Under `cairn exec`, a sign that could not come went unnoticed](exec-sign-never-comes.md)
+- [Under `cairn exec`, an early sign saved half a checkpoint, or a temporary name](exec-sign-comes-early.md)
+- [Under `cairn exec`, a fresh start passed for a restart](exec-fresh-start-passes-for-restart.md)
+- [`cairn exec` destroyed real files](exec-destroys-real-files.md)
+- [A restart under `cairn exec` saw another folder than the commit had](exec-restart-sees-half-the-folder.md)
+- [A restart under `cairn exec` opened files to other users](exec-opens-files-to-others.md)
+- [`cairn exec` took opening for writing, and missed buffered writes](exec-misjudges-what-is-written.md)
+- [Under `cairn exec`, a spool lost a checkpoint that was reported as written](exec-spool-loses-reported-checkpoint.md)
+- [The hooks of `cairn exec` differed from the real calls](exec-hooks-differ-from-real-calls.md)
+- [Under `cairn exec`, descriptors, memory and time grew as products](exec-resources-grow.md)
+- [Flags of `cairn exec` meant something else than they seemed to](exec-flags-mislead.md)
+
 ## Libraries and languages
 
 - [Structs were saved as addresses, or cut short](structs-are-taken-at-their-word.md)

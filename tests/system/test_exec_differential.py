@@ -90,7 +90,8 @@ def life(site: Site, habit: str, kills: list[Kill], captured: bool, prunes: bool
 
 @pytest.mark.parametrize("seed", range(1, 1 + int(os.environ.get("CAIRN_EXEC_SEEDS", 1))))
 @pytest.mark.parametrize("habit", FLAGS)
-def test_it_resumes_as_without_cairn(shared: Cluster, run: str, tmp_path: Path, habit: str, seed: int) -> None:
+def test_it_resumes_as_without_cairn(shared: Cluster, run: str, tmp_path: Path, habit: str,
+                                     seed: int) -> None:
     dice = random.Random(f"{habit}/{seed}")
     kills = kills_for(habit, dice)
     plain = list(life(Site(shared, run, tmp_path / "plain"), habit, kills, False))

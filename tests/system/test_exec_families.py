@@ -15,13 +15,15 @@ FLAGS = ["--match", "chk", "--end", "done"]
 
 # The C library's calls that are in question.
 FAMILIES = ("exit|Exit|exec|abort|daemon|spawn|fork|system|dir|dents|ftw|fts|glob|wordexp|open|creat|trunc|"
-            "renam|link|remove|write|sync|fallocate|mk|chmod|chown|utime|xattr|close|splice|sendfile|copy_file|seek")
+            "renam|link|remove|write|sync|fallocate|mk|chmod|chown|utime|xattr|close|"
+            "splice|sendfile|copy_file|seek")
 HARMLESS_IN_C = {
     "no header declares it": "_IO_.*|__(v?fork|open|open64|close|lseek|write|pwrite64)|llseek",
     "it runs the handlers of exit, and the library has two": "exit|pthread_exit|thrd_exit",
     "it is a crash, and no job takes it for a success": "abort",
     "it only registers a handler": ".*at_?(quick_)?exit.*|on_exit|.*atfork",
-    "a child's files are real, and the census finds them": "v?fork|forkpty|popen|pclose|(posix|pidfd)_spawn.*",
+    "a child's files are real, and the census finds them":
+        "v?fork|forkpty|popen|pclose|(posix|pidfd)_spawn.*",
     "it makes a real file, which the census finds, or a folder": "(__x)?mknod(at)?|mkfifo(at)?|mkd?temp",
     "it ends in a hooked call": "fwrite(_unlocked)?|fcloseall|fopencookie",
     "it yields no name": "(fd)?opendir|(close|rewind|seek|tell|f?ch)dir|dirfd|fts(64)?_(open|close|set)|"
@@ -44,7 +46,8 @@ HARMLESS_IN_MPI = {
         "(Open|Close)_port|File_seek|Win_(attach|detach|shared_query)",
     "it tells nothing until MPI_Start": ".*_init",
     "it only hears, or ends what a hooked call began":
-        "(Test|Wait).*|Cancel|I?[Pp]robe|Parrived|Lookup_name|Get|Rget|Win_(lock.*|start|test|wait)|File_.*_end",
+        "(Test|Wait).*|Cancel|I?[Pp]robe|Parrived|Lookup_name|Get|Rget|"
+        "Win_(lock.*|start|test|wait)|File_.*_end",
     "it is one rank's, and ends in hooked calls of the C library": "File_(i?read|iwrite)(_at)?|File_delete",
     "a program that never calls MPI_Init is stopped": "Session_.*"}
 

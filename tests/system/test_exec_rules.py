@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from exec_support import PROGRAMS, Site, files_in, preloadable
-from faults.cluster import Cluster
+from faults.cluster import BIN, Cluster
 
 pytestmark = preloadable
 
@@ -24,9 +24,12 @@ def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
     ("empty_probe", [1]), ("reopened_and_buffered", [1, 2]), ("read_and_buffered", [1, 3]),
     ("written_over_by_all", [1, 2]), ("reserved", [1]), ("seeks_in_a_shared_stream", [1]),
     ("keeps_errno", [1]), ("many_files", [1]), ("deleted_file_is_let_go", [1]),
-    ("barrier_in_unlike_threads", [1]), ("deletes_its_marker_first", [1]), ("reads_a_replaced_file", [1, 2])])
+    ("barrier_in_unlike_threads", [1]), ("deletes_its_marker_first", [1]),
+    ("reads_a_replaced_file", [1, 2]), ("meets_a_helper", [1])])
 def test_a_correct_program_is_saved(site: Site, tmp_path: Path, case: str, fit: list[int]) -> None:
-    Site(site.cluster, site.run, tmp_path / "plain").launch(2, *CASES, case)
+    if case == "meets_a_helper":
+        site.env = {"OMPI_MCA_btl": "self,tcp", "OMPI_MCA_btl_tcp_if_include": "lo"}
+    Site(site.cluster, site.run, tmp_path / "plain", env=site.env).launch(2, *CASES, case)
     site.exec(2, FLAGS, *CASES, case)
     assert site.fit() == fit and site.files(fit[-1]) == files_in(tmp_path / "plain", "chk")
 
@@ -36,8 +39,27 @@ def test_a_collective_write_ends_with_the_whole_size(site: Site) -> None:
     assert site.files(1) == {"chk": b"".join(bytes([field]) * 100_001 for field in range(20))}
 
 
+def test_no_rank_gets_the_others_bytes_at_a_close(site: Site) -> None:
+    site.exec(2, ["--match", "chk", "--end", "close"], *CASES, "hears_no_bulk")
+    assert site.saved() == [1]
+
+
+def test_a_second_program_in_the_launch_is_named(site: Site) -> None:
+    other = [":", "-n", 1, sys.executable, "-c", "from mpi4py import MPI; import signal; signal.pause()"]
+    words = [BIN / "cairn", "exec", site.run, *FLAGS, "--timeout", "10s", "--", *CASES, "one_checkpoint"]
+    assert "have not joined" in site.launch(1, *words, *other, succeeds=False)
+
+
+def test_a_folder_that_was_made_after_a_crash_stays(site: Site) -> None:
+    site.exec(1, FLAGS, *CASES, "left_open", succeeds=False)
+    (site.folder / "chk.next").mkdir()
+    site.exec(1, FLAGS, *CASES, "one_checkpoint")
+    assert site.left() == ["chk.next", "done"]
+
+
 def test_nothing_commits_under_a_name_that_has_proved_temporary(site: Site) -> None:
-    site.exec(2, ["--match", "chk*", "--end", "close"], *CASES, "fails_under_a_temporary_name", succeeds=False)
+    flags = ["--match", "chk*", "--end", "close"]
+    site.exec(2, flags, *CASES, "fails_under_a_temporary_name", succeeds=False)
     assert [site.files(version) for version in site.fit()[1:]] == [{"chk.1": b"whole"}, {"chk.2": b"whole"}]
 
 

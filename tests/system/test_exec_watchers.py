@@ -105,20 +105,35 @@ def test_a_file_that_a_prune_has_taken_is_not_there(site: Site) -> None:
 
 
 def test_a_failing_exit_saves_no_file_that_has_shrunk(site: Site) -> None:
-    output = site.exec(1, ["--match", "chk", "--end", "chk"], *CASES, "closes_half_and_aborts", succeeds=False)
+    flags = ["--match", "chk", "--end", "chk"]
+    output = site.exec(1, flags, *CASES, "closes_half_and_aborts", succeeds=False)
     assert "smaller than the last" in output and site.saved() == [1] and site.code == 9
 
 
-def test_no_silence_commits_without_a_rank_that_wrote_last_time(site: Site) -> None:
+@pytest.mark.parametrize("restarts", [False, True])
+def test_no_silence_commits_without_a_rank_that_wrote_last_time(site: Site, restarts: bool) -> None:
     def meanwhile() -> None:
         await_point(site, "slow")
         time.sleep(7)  # Longer than any wait of the watchers'.
         assert site.saved() == [1]
         let_pass(site, "slow")
 
+    flags = ["--match", "chk*", "--end", "chk*.end"]
+    if restarts:
+        site.exec(3, flags, *CASES, "slow_writer", 1)
     site.meanwhile = meanwhile
-    site.exec(2, FLAGS, *CASES, "slow_writer")
-    assert site.saved() == [1, 2] and sorted(site.files(2)) == ["chk.2.0", "chk.2.1"]
+    site.exec(2, flags, *CASES, "slow_writer", 2)
+    assert site.saved() == [1, 2] and len(site.files(2)) == 4
+
+
+def test_a_probe_opens_no_version(site: Site) -> None:
+    def meanwhile() -> None:
+        await_point(site, "probed")
+        assert "open" not in site.cluster.run("ls", site.run, code=None).text.split()
+        let_pass(site, "probed")
+
+    site.meanwhile = meanwhile
+    site.exec(2, FLAGS, *CASES, "probes_long_before")
 
 
 @pytest.mark.parametrize("way", ["MPI_Abort", "exit", "_exit", "quick_exit", "execl"])

@@ -72,7 +72,8 @@ class Solver:
         if HABIT in ("waves", "stays_open"):
             return [get(f"chk.{RANK}")]
         if HABIT == "leaves_restart_open":
-            self.units = [open(name, "r+") for name in sorted(glob.glob("chk.*")) if os.path.getsize(name)][-1:]
+            filled = sorted(filter(os.path.getsize, glob.glob("chk.*")))
+            self.units = [open(name, "r+") for name in filled[-1:]]
             return [WORLD.bcast(RANK == 0 and json.load(unit))[RANK] for unit in self.units]
         names = [name for name in sorted(glob.glob(HOME + "chk*")) if not name.endswith(".tmp")]
         return [cells[RANK] for cells in map(get, names[-2:]) if cells]

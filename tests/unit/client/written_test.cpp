@@ -157,6 +157,13 @@ TEST(WrittenFile, ABoxIsOneExtentEvenIfWrittenCellByCell) {
   EXPECT_EQ(job.writes[0][0].extent, (Extent{Extent::Kind::bytes, 231 * 8UL, 32, 6, 80, 5, 800}));
 }
 
+TEST(WrittenFile, APageGivesOnlyTheExtentsNearARange) {
+  Page page{{.offset = 0, .length = 100'000}};
+  for (std::uint64_t record = 10'000; record-- > 0;) page.push_back({.offset = 10 * record, .length = 10});
+  EXPECT_THAT(IndexedPage(page).near({15, 10}),
+              testing::ElementsAre(page[0], page.end()[-3], page.end()[-2]));
+}
+
 TEST(WrittenFile, RanksThatLeaveDifferentBytesInOneEpochAreRefused) {
   int refusals = 0;
   for (std::uint64_t seed = 0; seed < 2000; ++seed) {

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import resource
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -10,6 +11,7 @@ from pathlib import Path
 from mpi4py import MPI
 
 from call_cases.kit import LIBC, WORLD, case, create, end, first_alone, got, open_together, save
+from call_cases.unmet import compute
 
 
 @case
@@ -177,3 +179,32 @@ def shrinks_later() -> None:
     os.write(file := create(), b"less")
     os.close(file)
     end()
+
+
+@case
+def hears_no_bulk() -> None:
+    file = open_together()
+    before = resource.getrusage(resource.RUSAGE_SELF).ru_maxrss
+    for block in range(3072 * WORLD.rank):
+        file.Write_at(block << 15, bytes(1 << 15))
+    file.Close()
+    assert WORLD.rank == 1 or resource.getrusage(resource.RUSAGE_SELF).ru_maxrss - before < 96 << 10
+
+
+@case
+def probes_long_before() -> None:
+    Path(f"chk.probe{WORLD.rank}").write_text("a")
+    os.remove(f"chk.probe{WORLD.rank}")
+    WORLD.Barrier()
+    compute("probed")
+    save()
+
+
+@case
+def meets_a_helper() -> None:
+    """Their communicator is as large as the job's."""
+    if WORLD.rank == 0:
+        code = "from mpi4py import MPI; MPI.Comm.Get_parent().Merge(True).Barrier()"
+        MPI.COMM_SELF.Spawn(sys.executable, ["-c", code]).Merge(False).Barrier()
+    WORLD.bcast(None)
+    save()

@@ -79,12 +79,13 @@ def late_note() -> None:
 
 @case
 def slow_writer() -> None:
-    for step in 1, 2:
+    first = len([file.read_text() for file in Path().glob("chk.*.0.a")]) + 1
+    WORLD.Barrier()
+    for step in range(first, int(sys.argv[2]) + 1):
+        Path(f"chk.{step}.{WORLD.rank}.a").write_text("part")
         if (step, WORLD.rank) == (2, 1):
             compute("slow")
-        Path(f"chk.{step}.{WORLD.rank}").write_text("part")
-        if WORLD.rank == 0:
-            sign()
+        Path(f"chk.{step}.{WORLD.rank}.end").write_text("part")
         WORLD.Barrier()
 
 
