@@ -37,10 +37,10 @@ def hold_until_saved(site: Site) -> None:
     site.meanwhile = meanwhile
 
 
-def prune(site: Site) -> None:
+def prune(site: Site) -> str:
     for version in site.saved():
         site.cluster.run("persist", site.run, version)
-    site.cluster.run("prune", site.run, "--keep-last", 1)
+    return site.cluster.run("prune", site.run, "--keep-last", 1).text
 
 
 def start_with_a_version(site: Site) -> None:
@@ -64,6 +64,18 @@ def test_a_late_write_makes_its_version_unfit_and_a_whole_one_follows(site: Site
     assert site.files(3) == {"chk.2.0": b"early", "chk.2.1": b"late" * MiB}
     prune(site)
     assert site.saved() == [3]
+
+
+def test_no_prune_trusts_a_version_that_only_time_has_ended(site: Site) -> None:
+    def kill() -> None:
+        wait_for("the half version", lambda: site.fit() == [1, 2])
+        raise InterruptedError  # That ends the job.
+
+    start_with_a_version(site)
+    site.meanwhile = kill
+    with pytest.raises(InterruptedError):
+        site.exec(2, FLAGS, *CASES, "late_rank")
+    assert "not known to be whole" in prune(site) and site.fit() == [1, 2]
 
 
 @pytest.mark.parametrize(("case", "files"), [

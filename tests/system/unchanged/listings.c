@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <fts.h>
 #include <ftw.h>
+#include <string.h>
 #include <unistd.h>
 #include <wordexp.h>
 
