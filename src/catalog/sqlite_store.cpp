@@ -14,7 +14,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr std::uint32_t store_format = 1;
+/// It rises whenever the records gain fields, which an older release would drop.
+constexpr std::uint32_t store_format = 2;
 
 /// The one row of the table `state`, with its hash as the key. SQLite has no checksums of its own.
 struct Summary {
@@ -62,6 +63,7 @@ class SqliteStore final : public Store {
       fail(Errc::refused, "{} has format {}, which only a newer Cairn can read; upgrade it", file_.string(),
            summary_.format);
     }
+    summary_.format = store_format;
     create("records");
     verify();
     // The kernel may keep such pages all the same. A crash would end the log at the first, so nothing is

@@ -227,8 +227,7 @@ class Work : public std::enable_shared_from_this<Work> {
     if (result_->superseded) return result_;
     std::ranges::move(payload.records, std::back_inserter(result_->met));
     result_->fences.merge(payload.fences);
-    if (!payload.lasting.empty())
-      result_->edition = std::max(result_->edition, payload.lasting.back().edition);
+    std::ranges::move(payload.lasting, std::back_inserter(result_->lasting));
     ++result_->position;
     return {};
   }

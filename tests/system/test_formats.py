@@ -146,3 +146,11 @@ def test_a_version_of_an_earlier_release_comes_to_outlive_its_entry(stored: Clus
     assert [entry["version"] for entry in stored.json("ls", "blocks")] == [1, 3]
     stored.wait_status("the mended log", lambda status: "has been mended" in str(status["problems"]))
     stored.run("verify", "blocks", 3)
+
+
+def test_earlier_releases_refuse_an_upgraded_catalog_even_without_its_disks(stored: Cluster) -> None:
+    stored.up()
+    seats = members(stored)
+    stored.down()
+    # Releases up to 0.5.0 read only format 1. One member may have missed every write.
+    assert sum(format_of(store_file(stored.node_dir(node))) > 1 for node in seats) >= 3

@@ -1,12 +1,14 @@
 """What a recovery, or a reader of the archive alone, makes of versions whose entries in the log are lost."""
 
+import contextlib
 import shutil
 from pathlib import Path
 
 import pytest
+from faults.client import Client, Job
 from faults.cluster import BIN, Cluster, wait_for
 from support import (KiB, NOT_FOUND, REFUSED, Start, block, check, content, copy_in_use, info,
-                     keep_unpersisted, newest, put)
+                     keep_unpersisted, newest, put, succeed)
 
 NODES = range(4)
 
@@ -225,3 +227,45 @@ def test_nothing_is_deleted_until_its_records_copy_is_rewritten(cluster: Cluster
     for call in ("sync", "fsync"):
         (faults / call).unlink()
     wait_for("the packs to go", lambda: not packs())
+
+
+def test_a_reader_that_is_open_denies_no_version_after_a_new_gap(cluster: Cluster, archive: Path) -> None:
+    persist(cluster, archive, "r", 1)
+    config = cluster.dir / "alone.toml"
+    config.write_text(f'[archive]\nurl = "{archive}"\n')
+    with contextlib.closing(Job("r", "job", [Client(config)])) as reader:
+        succeed(reader.step("open", version=1))
+        lost = persist(cluster, archive, "r", 2)["log"]
+        persist(cluster, archive, "r", 3)
+        lose(cluster, *lost)
+        succeed(reader.step("open", version=3))
+
+
+def test_a_reader_keeps_a_mended_gap_in_doubt_until_it_is_accepted(cluster: Cluster, archive: Path) -> None:
+    hidden = persist(cluster, archive, "hidden", 1)
+    persist(cluster, archive, "r", 1)
+    lose(cluster, *hidden["log"], *hidden["copies"])
+    recover(cluster)
+    cluster.wait_status("the mended log", lambda status: "has been mended" in str(status["problems"]))
+    question = ("newest", "hidden", "--archive", archive)
+    assert "--accept-gap" in cluster.run(*question, code=1).err
+    cluster.run("recover", "--accept-gap")
+    wait_for("the log to say so", lambda: cluster.run(*question, code=None).code == NOT_FOUND, 60)
+
+
+def test_a_user_reads_what_a_version_borrows_from_bases_whose_records_are_lost(cluster: Cluster,
+                                                                               archive: Path) -> None:
+    def user_of(run: str) -> tuple[str, Path]:
+        file = cluster.dir / f"{run}.toml"
+        cluster.run("credential", "issue", run, "--access", "read", "--run", run, "--output", file)
+        return "--config", file
+
+    persist(cluster, archive, "r", 1)
+    for version in (2, 3):
+        earlier = [*archive.glob("log/0*"), *archive.glob("copies/0*")]
+        cluster.run("put", "r", version, block(cluster, "more", b"x"), "--base", version - 1)
+        cluster.run("persist", "r", version)
+    lose(cluster, *earlier)
+    recover(cluster)
+    assert cluster.run("get", "r", 3, "data", *user_of("r")).out == content("r", 1, KiB)
+    cluster.run("get", "r", 3, "data", *user_of("other"), code=REFUSED)

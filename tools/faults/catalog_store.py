@@ -69,6 +69,11 @@ def stored_state(node_folder: Path) -> dict[str, Any] | None:
             "digest": hashlib.sha256(repr((head, records)).encode()).hexdigest()}
 
 
+def format_of(file: Path) -> int:
+    with contextlib.closing(sqlite3.connect(file)) as database:
+        return take_varint(take_struct(database.execute("SELECT value FROM state").fetchone()[0])[0])[0]
+
+
 def change_store(file: Path, records: Mapping[bytes, bytes] = {}, store_format: int = 1) -> None:
     """Leaves every checksum right."""
     records = {**records_in(file), **records}

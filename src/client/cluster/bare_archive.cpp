@@ -22,13 +22,20 @@ archive::Patience BareArchive::patience(Millis timeout) const {
 
 commit::Answer BareArchive::ask(const commit::Query& query, Millis timeout) {
   commit::ArchivedCatalog::check_answerable(query);
-  catch_up(std::holds_alternative<commit::query::Newest>(query) ||
-               std::holds_alternative<commit::query::AtStep>(query),
-           patience(timeout));
-  look_beyond_log(patience(timeout));
-  const std::lock_guard lock(mutex_);
-  if (!catalog_) catalog_.emplace(remains_);
-  return catalog_->answer(query);
+  const auto answer = [&](bool prove_end) {
+    catch_up(prove_end, patience(timeout));
+    look_beyond_log(patience(timeout));
+    const std::lock_guard lock(mutex_);
+    if (!catalog_) catalog_.emplace(remains_);
+    return catalog_->answer(query);
+  };
+  // These come in loops. If they find a version, or have none to show yet, they deny nothing.
+  if (std::holds_alternative<commit::query::Open>(query) ||
+      std::holds_alternative<commit::query::Next>(query)) {
+    auto quick = attempt([&] { return answer(false); });
+    if (quick.code() != Errc::not_found) return std::move(quick.value());
+  }
+  return answer(true);
 }
 
 // The lock is never held during a request, so no caller waits for another's timeout.

@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "base/text.hpp"
+#include "commit/ledger/absence_check.hpp"
 #include "commit/ledger/lookups.hpp"
 #include "commit/ledger/run_names.hpp"
 
@@ -16,8 +17,10 @@ constexpr std::size_t most_runs_named = 32;
 Ledger fold(const Remains& remains) {
   Ledger ledger({});
   found(ledger, remains, Membership(limits::min_nodes));
-  // This class words its own doubts.
-  ledger.save(ClusterRecord{.founded = true});
+  // This class words its own doubts of a gap that is still there.
+  ledger.save(ClusterRecord{.founded = true,
+                            .founded_over_gap = remains.doubted_gap,
+                            .gap_in_doubt = !remains.gap && !remains.doubted_gap.empty()});
   (void)ledger.take_changes();
   return ledger;
 }
@@ -45,6 +48,7 @@ Answer ArchivedCatalog::answer(const Query& query) const try {
     refuse_without_cluster("this request");
   };
   check_spelling(ledger_, lookups.caller, query);
+  check_gap(ledger_, query);
   Answer answer = std::visit(look_up, query);
   if (const auto* newest = std::get_if<query::Newest>(&query);
       newest != nullptr && gap_ &&

@@ -46,6 +46,7 @@ struct Remains {
   };
   std::optional<Gap> gap;
   std::uint64_t log_start = 0;  ///< No entry before this is needed.
+  Incarnation mended_by = 0;    ///< The last to have logged all its records again.
   Unlogged unlogged;
   std::string doubted_gap;           ///< One that an earlier catalog has mended, and nobody has accepted.
   std::uint64_t doubt_known_to = 0;  ///< The position after the last entry that speaks of it.
@@ -68,7 +69,8 @@ struct Remains {
   };
   std::optional<Newcomer> newcomer;
   Incarnation void_below = 0;
-  std::set<Incarnation> last_writers;  ///< Of the last entry with records, and of those after it.
+  std::set<Incarnation> last_writers;             ///< Of the last entry with records, and of those after it.
+  std::map<TxnId, std::string> nameless_lenders;  ///< See ClusterRecord.
   LogPayload bulletin;  ///< The latest of theirs, unless the adopted records are a later catalog's.
 
   Settled settled() const;

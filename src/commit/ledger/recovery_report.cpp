@@ -21,6 +21,8 @@ void note_reported(Ledger& ledger) {
   ClusterRecord cluster = ledger.cluster();
   cluster.unreported = false;
   cluster.unreported_losses.clear();
+  cluster.left_behind.clear();
+  cluster.decided.clear();
   ledger.save(cluster);
 }
 

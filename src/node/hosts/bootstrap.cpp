@@ -1,14 +1,46 @@
 #include "node/hosts/bootstrap.hpp"
 
 #include "archive/incarnations.hpp"
+#include "client/cluster/archived_frames.hpp"
 #include "client/cluster/record_copies.hpp"
+#include "client/segments/open_index.hpp"
 #include "commit/ledger/ancestry.hpp"
 #include "commit/ledger/bootstrap.hpp"
+#include "format/entry.hpp"
 #include "node/identity/lineage.hpp"
 #include "node/identity/roll_call.hpp"
 #include "node/shards/inventories.hpp"
 
 namespace cairn::node {
+namespace {
+
+// They are all in one record.
+constexpr std::size_t most_nameless_lenders = 1024;
+
+// A read is allowed by the run of the version that wrote the bytes. Without its record, only the indexes of
+// its heirs show which run that was.
+std::map<TxnId, std::string> find_nameless_lenders(archive::Archive& archive, const commit::Ledger& ledger,
+                                                   const archive::Patience& patience) {
+  std::map<TxnId, std::string> lenders;
+  for (const commit::Record& heir : ledger.records() | std::views::values) {
+    if (heir.state != State::persisted || !heir.base || !ledger.run(heir.run).unknown_base) continue;
+    // It borrows nothing that its base does not have.
+    if (const commit::Record* base = ledger.find(heir.base->txn); base != nullptr && base->archived())
+      continue;
+    const auto note = [&](const format::SegmentRef& segment) {
+      if (ledger.find(segment.id.pack.txn) == nullptr && lenders.size() < most_nameless_lenders)
+        lenders.try_emplace(segment.id.pack.txn, heir.run);
+    };
+    const auto read_page = [&](const format::FrameRef& page) {
+      return client::decode_page(client::download(archive, page, {10s, patience.stop}));
+    };
+    // One version that cannot be read must not stop the recovery.
+    (void)attempt([&] { format::visit_borrowed(format::IndexReader(heir.root, read_page), note); });
+  }
+  return lenders;
+}
+
+}  // namespace
 
 void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry, catalog::Catalog& catalog,
                    Incarnation incarnation, commit::Ledger& ledger, const std::stop_token& stop) {
@@ -70,6 +102,7 @@ void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry,
   commit::restore_versions(ledger, remains);
   catalog.write(ledger.take_changes(), stop);
   while (const auto adoption = commit::next_adoption(ledger, remains, incarnation)) append(*adoption);
+  remains.nameless_lenders = find_nameless_lenders(*node.archive, ledger, patience);
   commit::found(ledger, remains, legacy.members);
   catalog.write(ledger.take_changes(), stop);
 }

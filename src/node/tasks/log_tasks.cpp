@@ -128,10 +128,15 @@ void keep_reserve(archive::Archive& archive, const archive::Patience& patience) 
   (void)attempt([&] { archive.put(archive::reserve_name, {bytes}, {1s, patience.stop}); });
 }
 
+struct Damage {
+  std::uint64_t position = 0;
+  bool is_sure = false;  ///< Its bytes are wrong. Otherwise each read fails, while another entry answers.
+};
+
 // Reads the log as a recovery would, up to the first entry that it could not get past.
-std::optional<std::uint64_t> find_damage(archive::Archive& archive,
-                                         const std::function<void(const archive::NumberedEntry&)>& visit,
-                                         const archive::Patience& patience) {
+std::optional<Damage> find_damage(archive::Archive& archive, std::uint64_t end,
+                                  const std::function<void(const archive::NumberedEntry&)>& visit,
+                                  const archive::Patience& patience) {
   std::uint64_t position = 0;
   const auto scanned = attempt([&] {
     archive::scan_log(
@@ -139,11 +144,17 @@ std::optional<std::uint64_t> find_damage(archive::Archive& archive,
         [&](std::uint64_t next) { position = next; });
   });
   if (scanned.ok()) return std::nullopt;
-  if (scanned.code() != Errc::corrupt) raise(scanned.failure());
+  if (scanned.code() == Errc::refused) raise(scanned.failure());
+  const auto read = [&](std::uint64_t which) {
+    return attempt([&] { return archive::read_log(archive, which, patience); }).code();
+  };
   // The bytes may have been damaged only on their way.
-  const bool again =
-      attempt([&] { return archive::read_log(archive, position, patience); }).code() == Errc::corrupt;
-  return again ? std::optional(position) : std::nullopt;
+  if (scanned.code() == Errc::corrupt)
+    return read(position) == Errc::corrupt ? std::optional(Damage{position, true}) : std::nullopt;
+  const std::uint64_t other = position + 1 == end ? 0 : end - 1;
+  if (read(other) != Errc::ok || read(position) != scanned.code() || read(other) != Errc::ok)
+    raise(scanned.failure());
+  return Damage{position};
 }
 
 }  // namespace
@@ -204,14 +215,14 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     std::ranges::move(payload.places, std::back_inserter(result.met));
     result.revoked.merge(payload.revoked);
     result.fences.merge(payload.fences);
-    if (!payload.lasting.empty()) result.edition = std::max(result.edition, payload.lasting.back().edition);
+    std::ranges::move(payload.lasting, std::back_inserter(result.lasting));
   };
   // The audit finds whatever this skips.
   const auto skip = [&](std::uint64_t next) { result.position = next; };
   // A catalog that is far behind has more entries to pass than one result could hold.
   struct Full {};
   const auto pass = [&](const archive::LogEntry& entry) {
-    if (std::max(result.met.size(), result.fences.size()) >= most_met) throw Full();
+    if (std::max({result.met.size(), result.fences.size(), result.lasting.size()}) >= most_met) throw Full();
     if (entry.incarnation >= task.incarnation) meet(entry);
     ++result.position;
   };
@@ -285,13 +296,20 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
     if (!is_own) commit::inherit(ancestors, met.position, payload);
   };
   // The catalog has all that it said, and readers get past an entry that is absent.
-  const auto damaged = find_damage(archive, take, patience);
-  if (damaged && *damaged < task.end) {
+  const auto damaged = find_damage(archive, task.end, take, patience);
+  std::optional<std::uint64_t> gap;
+  if (damaged && damaged->position < task.end) {
     demand_log_end(archive, task.end, patience);
-    spdlog::warn("the archive's {} is damaged, and is deleted", archive::log_name(*damaged));
-    archive.remove(archive::log_name(*damaged), patience);
+    const std::string name = archive::log_name(damaged->position);
+    // One that may yet answer goes only once the log is whole without it.
+    if (damaged->is_sure || damaged->position < std::max<std::uint64_t>(task.start, 1)) {
+      spdlog::warn("the archive's {} is damaged, and is deleted", name);
+      archive.remove(name, patience);
+    } else {
+      gap = damaged->position;
+    }
   }
-  const auto gap = archive::find_gap(archive, task.start, task.end, patience);
+  if (!gap) gap = archive::find_gap(archive, task.start, task.end, patience);
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
   if (!gap) keep_reserve(archive, patience);
   // A full archive has no room for them.

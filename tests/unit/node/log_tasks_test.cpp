@@ -30,6 +30,7 @@ class MemoryArchive final : public archive::Archive {
   }
   std::optional<std::string> get(const std::string& name, const Patience&) override {
     const std::lock_guard lock(mutex_);
+    if (name == unreadable && objects_.contains(name)) fail(Errc::unavailable, "a bad sector");
     return objects_.contains(name) ? std::optional(objects_.at(name)) : std::nullopt;
   }
   bool read_ranges(const std::string&, std::span<const archive::Range>, const Patience&) override {
@@ -52,7 +53,12 @@ class MemoryArchive final : public archive::Archive {
     const std::lock_guard lock(mutex_);
     for (const std::string& name : names) objects_.erase(name);
   }
+  void sync(const std::string& folder, const Patience&) override {
+    if (folder == unsynced) fail(Errc::unavailable, "it cannot be synced");
+  }
 
+  std::string unreadable;
+  std::string unsynced;
   std::map<std::string, int> puts;
   std::function<void()> before_create;  ///< Is called once.
   std::string paused_put;
@@ -89,6 +95,32 @@ class Publishing : public testing::Test {
 
   MemoryArchive store;
 };
+
+TEST_F(Publishing, AnEntryThatIsOnlyVisibleIsNotPassed) {
+  append(1, 2);
+  const auto scan = [&] { return publish(store, {1, 2, payload_of(1), false}, {}, {}); };
+  EXPECT_EQ(scan().position, 3);
+  store.unsynced = archive::log_prefix;
+  EXPECT_THROW(scan(), Unavailable);
+}
+
+TEST_F(Publishing, AnUnreadableEntryIsAGapAndGoesOnlyAfterTheMend) {
+  for (std::uint64_t position = 2; position < 6; ++position) append(1, position);
+  store.unreadable = log_name(2);
+  EXPECT_EQ(audit(store, {1, 0, 6}, {}).gap, 2);
+  EXPECT_THAT(store.list(archive::log_prefix, {}), testing::Contains(log_name(2)));
+  EXPECT_EQ(audit(store, {1, 5, 6}, {}).gap, std::nullopt);
+  EXPECT_FALSE(store.get(log_name(2), {}));
+}
+
+TEST_F(Publishing, OldBulletinsGoButNeverTheLatest) {
+  for (std::uint64_t position = 2; position < 70; ++position) {
+    if (position < 30) archive::write_bulletin(store, {position, {1, "news"}}, {});
+    append(1, position);
+  }
+  EXPECT_THAT(store.list("", {}), testing::Contains(testing::EndsWith("bulletin")).Times(1));
+  EXPECT_EQ(archive::read_bulletin(store, archive::list_incarnations(store, {}), 1, {}).value().position, 29);
+}
 
 TEST_F(Publishing, ASupersededClusterLeavesAPurgedPositionAlone) {
   supersede_and_purge();
