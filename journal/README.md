@@ -34,6 +34,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [quorum-register](quorum-register.md): A register inside the nodes replaced etcd, where one old disk could lose a commit.
 - [catalog-guard](catalog-guard.md): The earlier guard around etcd, and the holes that were found in it.
 - [recovery](recovery.md): A recovery is an election that the archive decides.
+- [log-rules](log-rules.md): The log may lag. The lag deletes nothing, and nothing is confirmed in silence ahead of it.
+- [bulletin](bulletin.md): One small object tells the archive of each commit and fence at once.
 - [ancestors](ancestors.md): The log names its ancestors, which tells a backup from another history.
 - [wrong-disks](wrong-disks.md): Folders, disks and archives name their cluster, and a catalog that is behind halts.
 - [whose-it-is](whose-it-is.md): Disks name their node, and clients check which node answers.

@@ -333,6 +333,26 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [With half the folders lost, the rest never start on a backup from before a recovery](survivors-never-start-on-a-backup.md)
 - [A twin on the same hosts answered for a cluster](twin-takes-over-the-hosts.md)
 - [Two clusters that nothing tells apart](twins-that-nothing-tells-apart.md)
+- [A kept place with no other record of its run stopped every recovery](passed-version-stops-every-recovery.md)
+- [A recovered rule deleted versions that a lost pin or a wider rule had kept](rule-prunes-after-a-recovery.md)
+- [Marks, rules, quotas, credentials and prunes were confirmed in silence while the archive lacked them](changes-confirmed-ahead-of-the-log.md)
+- [A rule pruned persisted versions in favour of ones that only the buffer had](rule-prunes-for-unpersisted-versions.md)
+- [The loss of the buffer during `rm` left half a run, or its rule](half-deleted-run-comes-back.md)
+- [A long deletion stopped the drain of every run with a rule](long-rm-stalls-a-run-with-a-rule.md)
+- [A backup passed its check, and lacked its restart point or cost every credential](backup-passes-and-is-not-whole.md)
+- [The manual's way to keep the data of half of the folders lost versions](detour-over-an-empty-archive-loses-versions.md)
+- [`--older-archive` did not drain a staged heir of an evicted base](older-archive-drops-a-buffered-heir.md)
+- [A recovery that was cut short before its first head cost the next every rule and credential](second-recovery-revokes-every-credential.md)
+- [A repeated `recover` said "Nothing to recover", and one report named only 16 runs](repeated-recover-says-nothing-is-lost.md)
+- [A recovery from one member made an aborted version the restart point](recovery-shows-an-aborted-version.md)
+- [A reader of the archive alone said "not found" of persisted versions](archive-reader-denies-what-a-gap-hides.md)
+- [After a gap, a run's own user was told that a sound version is damaged](user-is-told-a-sound-version-is-damaged.md)
+- [A version whose prune a recovery undid came back changed](undone-prune-changes-the-version.md)
+- [A disk from before a deletion put the old run's versions into the new run](old-disk-revives-a-deleted-run.md)
+- [A new setting hid from the cluster that its disks were old](quota-hides-old-disks.md)
+- [An entry that was never synced made the archive look like an older copy](unsynced-entry-stops-the-drain.md)
+- [An entry that answered 500 made the archive unreadable, unseen](unreadable-log-entry-goes-unseen.md)
+- [`persist` answered with the result of an earlier call's check](persist-gives-an-old-verdict.md)
 - [A founder that died before its first write counted as a lost disk](unwritten-member-stops-the-catalog.md)
 - [One start with the wrong archive stopped a cluster for good](wrong-archive-halts-for-good.md)
 

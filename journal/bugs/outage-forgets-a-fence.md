@@ -8,3 +8,4 @@
   and no later incarnation in the log. A first trial fenced only where no catalog was left, but one member of four may lack the fence just as well. The guess of the owner from the newest version is gone.
 - **Cost.** A job that outlives the buffer needs a new token. A token that never reached the archive is still not known.
 - **Tests.** `test_a_fence_that_only_lost_catalogs_had_holds`, `Surviving.*Fence*`.
+- **Later.** [The bulletin](../bulletin.md) takes each fence and its new owner to the archive at once: `test_a_fence_that_the_log_lacks_outlives_the_catalogs`. What is left is a job that both began and lost its run in an outage.
