@@ -7,10 +7,11 @@ from pathlib import Path
 
 import pytest
 from conftest import clean_up
+from faults.catalog_store import format_of, store_file
 from faults.cluster import Cluster, wait_for
 from faults.sample import SAMPLES, codecs_in, sample_addresses
 from faults.tarball import unpack
-from support import NOT_FOUND, block
+from support import NOT_FOUND, block, members
 
 
 @pytest.fixture(params=sorted(sample.name for sample in SAMPLES.glob("*.tar.xz")))

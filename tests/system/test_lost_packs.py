@@ -155,6 +155,18 @@ def test_persist_drains_again_what_nobody_has_missed(either: Cluster, harm: str)
     either.run("verify", "r", 1, *alone(either))
 
 
+def test_persist_does_not_go_by_the_check_of_an_earlier_call(cluster: Cluster) -> None:
+    put_persisted(cluster, 1)
+    with job_of(cluster, "r", 1) as job:
+        cluster.set_archive("latency_ms=4000")
+        assert succeed(job.step("is-persisted", version=1)) == [False]
+        cluster.set_archive("latency_ms=0")
+        cluster.run("persist", "r", 1)  # Its check comes after that one.
+        delete(packs(cluster, "0-*"))
+        succeed(job.step("persist", version=1))
+    check_alone(cluster, 1, MiB)
+
+
 def test_evict_looks_before_it_drops_the_last_copy(either: Cluster) -> None:
     put_persisted(either, 1)
     delete(packs(either, "0-*"))
