@@ -7,6 +7,7 @@ import itertools
 import json
 import os
 import random
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -73,7 +74,8 @@ class Play:
 
     def command(self, job: Job, verb: str, *words: object, code: int = 0) -> str:
         print(job, verb, *words)
-        return Command([str(BIN / "cairn"), verb, self.run, *map(str, words)], self.env(job)).finish(code).text
+        command = Command([str(BIN / "cairn"), verb, self.run, *map(str, words)], self.env(job))
+        return command.finish(code).text
 
     def launch(self, job: Job, verb: str, version: object, folders: list[Path], *flags: object) -> int:
         print(job, len(folders), "ranks", verb, version, *flags)
@@ -97,8 +99,9 @@ class Play:
         model, point, version = self.model, self.model.point(), self.new_id()
         step = (model.versions[job.holds].step if job.holds else 0) + self.dice.choice([1, 1, 5])
         branches = bool(job.holds) and self.dice.random() < 0.3
-        stepless = bool(point) and not job.holds and self.dice.random() < 0.3
         state, folders = b"%d" % next(self.numbers), self.folders(job)
+        needs_step = len(folders) > 1 and not self.own_ids
+        stepless = bool(point) and not job.holds and not needs_step and self.dice.random() < 0.3
         for folder in folders:
             folder.mkdir(exist_ok=True)
             (folder / "x").write_bytes(state)
@@ -186,10 +189,12 @@ class Play:
             version.fit = number in listed and not listed[number]["unfit"]
 
     def move(self) -> None:
-        moves = [*[self.save] * 4, self.restart, self.restart, self.restore, self.take_over, self.miss,
-                 self.rewind, self.mark, self.prune, self.requeue, *[self.program] * (not self.own_folders)]
+        moves: list[Callable[[Job, int], None]] = [
+            *[self.save] * 4, self.restart, self.restart, self.restore, self.take_over, self.miss,
+            self.rewind, self.mark, self.prune, self.requeue, *[self.program] * (not self.own_folders)]
         fit = self.model.fit(list(self.model.versions))
-        self.dice.choice(moves if fit else [self.save])(self.dice.choice(self.jobs), self.dice.choice(fit or [0]))
+        move = self.dice.choice(moves) if fit else self.save
+        move(self.dice.choice(self.jobs), self.dice.choice(fit or [0]))
         self.compare()
 
 

@@ -139,13 +139,14 @@ def test_a_refused_save_fences_nobody(shared: Cluster, run: str, tmp_path: Path)
     real.save(200)
 
 
-@pytest.mark.parametrize("obstacle", ["mkdir state; touch state/a.log", "touch state; mount --bind state state",
+@pytest.mark.parametrize("obstacle", ["mkdir state; touch state/a.log",
+                                      "touch state; mount --bind state state",
                                       "mkdir extra; mount --bind extra extra"])
 def test_a_refused_restore_fences_nobody(shared: Cluster, run: str, tmp_path: Path, obstacle: str) -> None:
     real = BatchJob(shared, run, tmp_path, 0)
     real.save(100)
     restore = f"cairn restore {run} restart . --take-over --extra move --keep '*.log'"
-    shell(shared, f"mkdir {tmp_path}/out; cd {tmp_path}/out; {obstacle}; {restore}", INVALID, "unshare", "-rm")
+    shell(shared, f"cd {tmp_path}; mkdir out; cd out; {obstacle}; {restore}", INVALID, "unshare", "-rm")
     real.save(200)
 
 

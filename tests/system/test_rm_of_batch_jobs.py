@@ -52,7 +52,8 @@ def test_a_job_that_has_ended_does_not(shared: Cluster, run: str, tmp_path: Path
 
 @pytest.mark.parametrize("job, squeue, code", [
     (JOB, "exit 1", UNAVAILABLE), (JOB, "echo RUNNING someone-else", REFUSED),
-    (JOB | {"SLURM_CLUSTER_NAME": "other"}, FORGOTTEN, REFUSED), ({"PBS_JOBID": "7.server"}, FORGOTTEN, REFUSED),
+    (JOB | {"SLURM_CLUSTER_NAME": "other"}, FORGOTTEN, REFUSED),
+    ({"PBS_JOBID": "7.server"}, FORGOTTEN, REFUSED),
     ({"LSB_JOBID": "7"}, FORGOTTEN, REFUSED)], ids=["silent", "renamed", "elsewhere", "pbs", "lsf"])
 def test_no_answer_is_no_proof(shared: Cluster, run: str, tmp_path: Path, job: dict[str, str], squeue: str,
                                code: int) -> None:
