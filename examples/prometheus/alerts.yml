@@ -50,6 +50,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: Nothing reaches the archive, so the buffer will fill. See `cairn status`.
+      - alert: CairnArchiveFault
+        expr: max by (job) (cairn_archive_fault) == 1
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: The archive does not answer, or has lost data. See `cairn status`.
       - alert: CairnPersistLags
         expr: max by (job, run) (cairn_run_oldest_unpersisted_seconds) > 3600
         labels: {severity: warning}

@@ -152,7 +152,8 @@ struct NodeStatus {
 };
 
 struct ClusterStatus {
-  /// Every node serves, the catalog is at full strength, nothing awaits repair, no restart point has a loss.
+  /// Every node serves, the catalog is at full strength, nothing awaits repair, and the archive works and has
+  /// every restart point.
   bool healthy = false;
   std::optional<std::uint32_t> coordinator;
   std::vector<NodeStatus> nodes;
@@ -164,6 +165,8 @@ struct ClusterStatus {
   Activity activity;     ///< Empty without a coordinator.
   std::string survives;  ///< The loss of any one "node", "host" or "rack". Empty if that is not assured.
   std::vector<std::string> changes;  ///< Nodes that are being retired or replaced, and what each waits for.
+  bool buffer_healthy =
+      false;  ///< It is healthy, but for an outage of the archive or a drain that has stopped.
 };
 
 }  // namespace cairn

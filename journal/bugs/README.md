@@ -201,6 +201,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A prune of a base in cold storage deleted what a kept version borrowed](cold-base-over-gap.md)
 - [A damaged entry of the log was neither seen nor mended](damaged-log-entry.md)
 - [A version that no node could look for was evicted while others could have gone](denied-version-is-evicted-unseen.md)
+- [One denied version stopped the others' samples](denied-version-stops-the-samples.md)
 - [A read reports damage while the node with the only staged copy is down](down-nodes-staged-copy-is-called-damage.md)
 - [Eviction for room took the last copy of packs that had just vanished](eviction-does-not-ask.md)
 - [Eviction went on without its look, or with a sample](eviction-gives-up-on-its-look.md)
@@ -208,6 +209,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A job that started afresh had the real run deleted, and two jobs took turns in one run](fresh-start-prunes-the-run.md)
 - [A node whose file system was nearly full evicted with no look at the archive](full-file-system-evicts-unchecked.md)
 - [A file system without hard links across folders looked like a matter of rights](hard-links-across-folders.md)
+- [A cluster with no archive was called healthy](healthy-with-no-archive.md)
 - [Eviction dropped what an heir borrowed if the heir before it had lost its index](heir-behind-a-lost-index-is-not-looked-at.md)
 - [A pruned base was evicted with no look if another version lay before its heir](heir-beyond-a-full-version-is-not-looked-at.md)
 - [An heir was given up by its base's name](heir-given-up-by-its-bases-name.md)
@@ -406,6 +408,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Status was healthy while the restart point could not be read](lost-restart-point-is-healthy.md)
 - [Dozens of silent hosts hid a cluster from a new client](many-silent-nodes-hide-the-cluster.md)
 - [Unfinished messages' heads swelled a node](message-heads-swell-a-node.md)
+- [The metrics called a dead version fully protected](metrics-call-a-dead-version-protected.md)
 - [With no thread to spare, no node could coordinate](no-spare-thread-stops-failover.md)
 - [No stand-in after an earlier outage](no-stand-in-after-an-outage.md)
 - [A node aborted if the host's threads ran out while it opened its disk](node-aborts-when-threads-run-out-at-its-start.md)
@@ -452,6 +455,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A version committed after its credential was revoked](revoked-version-commits.md)
 - [A configuration that every user could change was accepted](secret-that-others-can-write.md)
 - [An administrator who revoked itself waited 30 s](self-revocation-waits.md)
+- [A user saw a waiting cluster as healthy](users-see-a-waiting-cluster-as-healthy.md)
 
 ## Upgrades
 

@@ -184,6 +184,7 @@ Json json_of(const ClusterStatus& status) {
   const Activity& activity = status.activity;
   const auto if_known = [&](Json value) { return status.coordinator ? std::move(value) : Json(); };
   return {{"healthy", status.healthy},
+          {"buffer_healthy", status.buffer_healthy},
           {"coordinator", or_null(status.coordinator)},
           {"problems", status.problems},
           {"survives", status.survives.empty() ? Json() : Json(status.survives)},

@@ -33,11 +33,11 @@ class Snapshot {
   std::vector<prometheus::MetricFamily> families;
 };
 
-void add_node(Snapshot& out, const protocol::NodeReport& report) {
+void add_node(Snapshot& out, const protocol::NodeReport& report, bool needs_recovery) {
   const NodeStatus& node = report.status;
   out.family("cairn_node_serving", "1 if this node serves.").add(node.serving);
   out.family("cairn_node_needs_operator", "1 if this node has a problem that will not pass by itself.")
-      .add(node.needs_operator);
+      .add(node.needs_operator || needs_recovery);
   out.family("cairn_node_catalog_full_strength", "1 if this node sees every catalog member.")
       .add(report.catalog_full_strength);
   out.family("cairn_node_lost_disks", "This node's disks that have failed.").add(node.lost_disks.size());
@@ -70,17 +70,16 @@ void add_cluster(Snapshot& out, const commit::Health& health, const commit::Clus
   out.family("cairn_drain_rate_bytes_per_second", "The drain's rate while it had work lately.")
       .add(activity.drain.bytes_per_s);
   out.family("cairn_drain_stalled", "1 if the drain has work but does not move.").add(activity.drain.stalled);
+  out.family("cairn_archive_fault", "1 if the archive keeps the cluster from being healthy.")
+      .add(health.archive_fails || health.uncompared || health.log.gap || health.log.behind ||
+           health.restart_points_lost > 0);
   out.family("cairn_drain_time_left_seconds", "Until the drain is done. Absent if there is no telling.");
   if (activity.drain.time_left) out.add(seconds(*activity.drain.time_left));
 
   out.family("cairn_versions_awaiting_repair", "Unpersisted versions not known to have every shard.")
       .add(health.versions_awaiting_repair);
-  std::uint32_t spare = limits::parity_shards;
-  for (const Exposure& exposure : activity.exposed)
-    spare = std::min(spare, exposure.spare_nodes.value_or(spare));
-  out.family("cairn_spare_nodes",
-             "How many node failures the worst unpersisted version survives, as last checked.")
-      .add(spare);
+  out.family("cairn_spare_nodes", "How many node failures the worst unpersisted version is known to survive.")
+      .add(health.spare_nodes);
 
   out.family("cairn_open_versions", "Open versions, by what they wait for.");
   for (const Cause cause :
@@ -197,7 +196,7 @@ void Metrics::count_term() { counts_->terms.Increment(); }
 std::string Metrics::render(const protocol::NodeReport& node, const commit::Health* cluster,
                             const commit::ClusterMap& map) const {
   Snapshot out{counts_->registry.Collect()};
-  add_node(out, node);
+  add_node(out, node, cluster != nullptr && cluster->needs_recovery);
   out.family("cairn_coordinator", "1 if this node is the coordinator, and so gives the cluster's metrics.")
       .add(cluster != nullptr);
   if (cluster != nullptr) {

@@ -21,6 +21,7 @@ tests:
       - {series: 'cairn_node_catalog_full_strength{job="cairn",instance="b"}', values: 0x40}
       - {series: 'cairn_spare_nodes{job="cairn",instance="b"}', values: 0x40}
       - {series: 'cairn_versions_awaiting_repair{job="cairn",instance="b"}', values: 1x40}
+      - {series: 'cairn_archive_fault{job="cairn",instance="b"}', values: 1x40}
       - {series: 'cairn_drain_stalled{job="cairn",instance="b"}', values: 1x40}
       - {series: 'cairn_run_oldest_unpersisted_seconds{job="cairn",instance="b",run="r"}', values: 3000+60x40}
       - {series: 'cairn_open_versions{job="cairn",instance="b",waiting_for="room"}', values: 1x40}
@@ -29,4 +30,4 @@ tests:
     promql_expr_test:
       - expr: 'count(count by (alertname) (ALERTS{alertstate="firing"}))'
         eval_time: 30m
-        exp_samples: [{labels: '{}', value: 12}]
+        exp_samples: [{labels: '{}', value: 13}]

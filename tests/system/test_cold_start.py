@@ -5,6 +5,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import KiB, REFUSED, UNAVAILABLE, Start, check, content, newest, put, start_put
+from test_security import issue
 from trees import restorers
 
 NODES = range(4)
@@ -129,3 +130,11 @@ def test_restarts_in_turn_do_not_wait_for_the_archive(cluster: Cluster, tmp_path
         cluster.wait_healthy()
     put(cluster, "r", 2, KiB)
     assert newest(cluster, "r") == 2
+
+
+def test_every_credential_is_told_that_the_cluster_waits(cluster: Cluster, tmp_path: Path) -> None:
+    ada = issue(cluster, "ada", "--access", "write", "--prefix", "ada/")
+    cluster.kill(*NODES)
+    start_without_archive(cluster, tmp_path)
+    wait_for("the reason", lambda: "--without-archive" in cluster.run("status", *ada, code=None).text)
+    cluster.run("wait", "--timeout", "1s", *ada, code=UNAVAILABLE)

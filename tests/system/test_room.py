@@ -80,7 +80,7 @@ def test_a_waiting_writer_does_not_take_the_room_that_a_successor_is_owed(start:
         cluster.run("replace", 3, address, *admin)
         cluster.start_node(4)
         cluster.wait_status("repair", lambda status: not waiting.running or (
-            status["healthy"] and "to get room" in str(status["changes"])))
+            status["buffer_healthy"] and "to get room" in str(status["changes"])))
         # The empty successor has room for them, but then not for what it is owed.
         with pytest.raises(subprocess.TimeoutExpired):
             waiting.process.wait(2)

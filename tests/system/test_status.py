@@ -106,3 +106,12 @@ def test_status_claims_no_protection_once_a_node_is_gone(start: Start) -> None:
     status = cluster.wait_status("a coordinator", lambda status: status["coordinator"] is not None)
     assert status["survives"] is None and status["versions_awaiting_repair"] == 0
     wait_text(cluster, "Survives:  NOT assured")
+
+
+def test_an_idle_cluster_without_its_archive_is_not_healthy_but_can_spare_a_node(cluster: Cluster) -> None:
+    cluster.set_archive("outage=1")
+    cluster.wait_status("the outage", lambda status: not status["healthy"] and (
+        "the archive does not answer" in str(status["problems"])))
+    cluster.run("wait")
+    cluster.set_archive("clear=1")
+    cluster.wait_status("its end", lambda status: status["healthy"])

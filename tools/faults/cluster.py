@@ -178,7 +178,8 @@ class Cluster:
             raise TimeoutError(f"{error}: {self.status()}") from None
 
     def wait_healthy(self) -> None:
-        self.wait_status("a healthy cluster", lambda status: status["healthy"])
+        """The drain may be held meanwhile. Up to release 0.5.0, `healthy` meant that."""
+        self.wait_status("a healthy buffer", lambda status: status.get("buffer_healthy", status["healthy"]))
 
     def wait_serving(self) -> None:
         self.wait_status("all nodes serving", lambda status: all(node["serving"] for node in status["nodes"]))

@@ -30,7 +30,7 @@ def repaired(status: dict[str, Any]) -> bool:
     # A node misses a lost disk until those too are repaired.
     first = next((problem for problem in status["problems"] if "misses the disk" not in problem), "")
     # The count of those that await repair is the last of the causes, so it is first only if it is alone.
-    return bool(status["healthy"] or (
+    return bool(status["buffer_healthy"] or (
         re.fullmatch(rf"{still_open} versions? awaits? repair", first)
         and any(node["serving"] and node["unpersisted_bytes"] > 0.75 * node["capacity_bytes"]
                 for node in status["nodes"])))
@@ -54,7 +54,7 @@ class Nemesis:
 
     def wait_healthy(self) -> None:
         """Committed versions must be repaired without the archive. Open ones may need it to make room."""
-        if not self.cluster.wait_status("a healthy cluster", repaired)["healthy"]:
+        if not self.cluster.wait_status("a healthy cluster", repaired)["buffer_healthy"]:
             self.cluster.set_archive("damage_upload=0")
             self.cluster.wait_healthy()
             self.reject_uploads(self.rejecting)
@@ -126,7 +126,7 @@ class Nemesis:
         with ThreadPoolExecutor() as pool:
             stopping = pool.submit(stop)
             self.cluster.wait_status(
-                "repair", lambda status: stopping.done() or (repaired(status) and not status["healthy"]))
+                "repair", lambda status: stopping.done() or (repaired(status) and not status["buffer_healthy"]))
             if not stopping.done():
                 self.cluster.set_archive("damage_upload=0")
             stopping.result()

@@ -150,7 +150,7 @@ ClusterStatus start_and_wait(const Folder& folder, const Settings& settings, Ins
     ClusterStatus status = store.status();
     if (all_serve(status)) {
       health_deadline = std::min(health_deadline, after(wait_for_health));
-      if (status.healthy || Clock::now() >= health_deadline) return status;
+      if (status.buffer_healthy || Clock::now() >= health_deadline) return status;
     } else if (held_up_by(status, &NodeStatus::needs_operator) ||
                has_unlisted_node(status, settings.config) || Clock::now() >= deadline) {
       return status;

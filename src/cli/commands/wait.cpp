@@ -14,8 +14,8 @@ void wait(const Arguments& arguments) {
   const Progress progress("waiting for the cluster");
   for (Commentary commentary;; std::this_thread::sleep_for(100ms)) {
     const ClusterStatus status = store.status();
-    const std::vector<std::string> reasons = status.healthy ? members.changes() : status.problems;
-    if (status.healthy && reasons.empty()) return;
+    const std::vector<std::string> reasons = status.buffer_healthy ? members.changes() : status.problems;
+    if (status.buffer_healthy && reasons.empty()) return;
     if (Clock::now() >= deadline)
       fail(Errc::unavailable, "the cluster cannot yet spare a node: {}", fmt::join(reasons, "; "));
     commentary.note(reasons);
@@ -26,7 +26,7 @@ void wait(const Arguments& arguments) {
 
 Command wait_command() {
   return {"wait",
-          "Return when the cluster is healthy and no node is retiring, so that any one node may be stopped",
+          "Return when the buffer is healthy and no node is retiring, so that any one node may be stopped",
           {{"--timeout TIME", "Exit 6 if it takes longer [no limit]"}},
           {"for host in b1 b2 b3 b4; do cairn wait && ssh $host systemctl restart cairn-node || break; done"},
           wait};

@@ -62,6 +62,9 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
     status.problems.push_back(
         fmt::format("the archive cannot give the restart point of {} run{}", lost, lost == 1 ? "" : "s"));
   }
+  status.buffer_healthy = status.problems.empty();
+  if (health.archive_fails)
+    status.problems.emplace_back("the archive does not answer, or the drain to it has stopped");
   status.healthy = status.problems.empty();
   status.problems.insert(status.problems.end(), health.problems.begin(), health.problems.end());
 }

@@ -1,4 +1,5 @@
-// While the drain stands still, finds out whether the archive can be read, which is what eviction needs.
+// While other work in the archive fails or stands still, finds out whether the archive can be read, which is
+// what eviction needs.
 #pragma once
 
 #include "commit/core/state.hpp"
@@ -9,13 +10,14 @@ class ArchiveProbe {
  public:
   explicit ArchiveProbe(CoordinatorState& state) : state_(state) {}
 
-  /// Takes for how long the drain has not moved.
-  void advance(Millis standstill) {
+  /// Takes for how long the drain has not moved, and whether an audit or sample has failed.
+  void advance(Millis standstill, bool failed) {
+    const bool needless = standstill < period && !failed;
     const bool ended = task_ && task_->result();
-    if (standstill < period || (ended && task_->result()->status.ok())) answered_ = state_.now;
+    if (needless || (ended && task_->result()->status.ok())) answered_ = state_.now;
     // The next node may have a way to the archive.
-    if (ended || standstill < period || state_.now - began_ > patience) task_.reset();
-    if (task_ || standstill < period || state_.now - began_ < period) return;
+    if (ended || needless || state_.now - began_ > patience) task_.reset();
+    if (task_ || needless || state_.now - began_ < period) return;
     began_ = state_.now;
     // It has its own turn, so that it takes no node's from a task that is being retried.
     const std::vector<NodeId> up = state_.roster.up_nodes();

@@ -128,6 +128,11 @@ std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
 
 void PackAudit::describe(Health& health) const {
   describe_archive_losses(state_.ledger, health);
+  for (const auto& [txn, trouble] : unsampled_) {
+    if (trouble.code == Errc::unavailable) continue;
+    health.problems.push_back(
+        fmt::format("the archive does not show {}: {}", name_of(state_.ledger.at(txn)), trouble.message));
+  }
   for (const auto& [txn, check] : running_) {
     if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
       health.problems.push_back(fmt::format(
@@ -264,6 +269,8 @@ void PackAudit::choose_samples() {
     --left;
   }
   if (next == ledger.records().end()) sampled_up_to_ = TxnId::none;
+  std::erase_if(unsampled_, [&](const auto& entry) { return !is_persisted(ledger.at(entry.first)); });
+  for (const auto& [txn, trouble] : unsampled_) choose(&ledger.at(txn));
 }
 
 void PackAudit::collect() {
@@ -279,7 +286,10 @@ void PackAudit::collect() {
     } else if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
       // A client asks again for as long as it cares, and the samples wait for their next round.
       if (check.scope == Scope::whole) answer(txn, trouble);
-      if (check.scope == Scope::sample && !archive::in_cold_storage(trouble)) to_sample_.clear();
+      if (check.scope == Scope::sample) {
+        unsampled_.erase(txn);
+        if (!archive::in_cold_storage(trouble) && unsampled_.size() < most_running) unsampled_[txn] = trouble;
+      }
       ended |= check.scope != Scope::borrowed && !(check.mends && record.draining_again());
     }
     entry = ended ? running_.erase(entry) : std::next(entry);
@@ -288,6 +298,7 @@ void PackAudit::collect() {
 
 void PackAudit::conclude(const Record& record, const Check& check) {
   const PackFindings& findings = check.spread.findings();
+  unsampled_.erase(record.txn);
   if (findings.corrupt || (!findings.lacking.empty() && !record.loss)) {
     std::set<format::PackId>& suspects = suspects_[record.run];
     if (suspects.size() > 3 * most_suspects) suspects.clear();

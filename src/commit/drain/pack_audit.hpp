@@ -38,6 +38,7 @@ class PackAudit {
   std::set<std::string> take_checked_runs() { return std::exchange(checked_runs_, {}); }
   /// How a check ended that began after the first such query, or empty if it has not yet.
   std::optional<Status> outcome(const query::CheckArchived& query);
+  bool samples_fail() const { return !unsampled_.empty(); }
   void describe(Health& health) const;
 
  private:
@@ -88,6 +89,7 @@ class PackAudit {
   std::set<std::string> checked_runs_;
 
   std::deque<TxnId> to_sample_;
+  std::map<TxnId, Status> unsampled_;  ///< A few whose last sample failed. Each round tries them again.
   std::string sampled_run_;            ///< Runs take turns,
   TxnId sampled_up_to_ = TxnId::none;  ///< and so do versions.
   Millis sampled_at_{0};               ///< When the last sample ended.

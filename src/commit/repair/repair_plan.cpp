@@ -83,7 +83,7 @@ bool RepairPlan::needs_parity(TxnId txn) const {
 
 void RepairPlan::doubt(TxnId txn) {
   if (!due_.contains(txn)) line_up(txn);
-  due_[txn] = {state_.now, due_[txn].trouble};
+  due_[txn] = {.at = state_.now, .trouble = due_[txn].trouble, .last_spare = due_[txn].last_spare};
   tell_nodes(txn);
 }
 
@@ -96,7 +96,7 @@ std::optional<TxnId> RepairPlan::first_due() const {
 void RepairPlan::add(TxnId txn) {
   const bool still_coming =
       state_.ledger.at(txn).ranks >= timing::hurried_ranks && state_.roster.map().down_nodes().empty();
-  due_[txn] = {.at = state_.now + (still_coming ? timing::late_shards : 0ms), .spare = true};
+  due_[txn] = {.at = state_.now + (still_coming ? timing::late_shards : 0ms), .spare = true, .last_spare = 1};
   line_up(txn);
   tell_nodes(txn);
 }
@@ -178,7 +178,7 @@ void RepairPlan::advance(OpenVersions& versions) {
           done && !state_.roster.map().down_nodes().empty() &&
           std::ranges::all_of(holdings, std::bind_front(lacks_only_dead_nodes, std::cref(state_.roster)));
       due_[txn] = {state_.now + (in_vain ? rest_while_nodes_are_down : timing::repair_retry), trouble,
-                   least > 0, surveyed};
+                   least > 0, surveyed, surveyed.value_or(0)};
       line_up(txn);
     }
     entry = running_.erase(entry);
@@ -218,7 +218,14 @@ void RepairPlan::describe(Health& health) const {
         "node {} lacks room for {} of its shards, so their repair waits for the drain or for more room there",
         node, format_size(facts.due_bytes() - facts.capacity_bytes)));
   }
+  // Until a survey has ended, each failure domain with a node down may have taken a shard.
+  const ClusterMap& map = state_.roster.map();
+  const auto down =
+      std::min<std::uint32_t>(map.domains.sizes(map.down_nodes()).size(), limits::parity_shards);
   for (const auto& [txn, due] : due_) {
+    health.spare_nodes =
+        std::min({health.spare_nodes, due.last_spare, due.surveyed.value_or(limits::parity_shards - down)});
+    health.needs_recovery |= due.trouble.code == Errc::lost;
     if (due.trouble.ok() || health.problems.size() >= 20) continue;
     health.problems.push_back(
         fmt::format("{} cannot be repaired: {}", name_of(state_.ledger.at(txn)), due.trouble.message));

@@ -42,6 +42,7 @@ class RepairPlan {
     bool spare = false;
     std::optional<std::uint32_t>
         surveyed;  ///< Its fewest spare shards, if nothing has happened since the survey.
+    std::uint32_t last_spare = limits::parity_shards;  ///< The same by the last survey, or 0 if that failed.
   };
 
   bool needs_parity(TxnId txn) const;

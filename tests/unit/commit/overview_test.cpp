@@ -153,5 +153,24 @@ TEST_F(Overview, ReducedProtectionShowsUntilRepaired) {
   EXPECT_TRUE(activity().exposed.empty());
 }
 
+TEST_F(Overview, AVersionThatIsDeadOrUncheckedIsNotCalledProtected) {
+  report(finished(writer_of(1, 1)));
+  rig.repairs_end = false;
+  rig.dead = {2, 3};
+  rig.pass(2s);
+  EXPECT_EQ(rig.ask(query::Health{}).health.spare_nodes, 0);
+  EXPECT_FALSE(rig.ask(query::Health{}).health.needs_recovery);
+  rig.watch = [this](NodeId node, const Relay::Effects& effects) {
+    for (const auto& [id, task] : effects.started) {
+      if (std::holds_alternative<RepairTask>(task)) rig.relays[node].finished(id, {{Errc::lost, "gone"}});
+    }
+  };
+  rig.dead = {};
+  rig.pass(3s);
+  ASSERT_TRUE(rig.relays[0].map().down_nodes().empty());
+  EXPECT_EQ(rig.ask(query::Health{}).health.spare_nodes, 0);
+  EXPECT_TRUE(rig.ask(query::Health{}).health.needs_recovery);
+}
+
 }  // namespace
 }  // namespace cairn::commit

@@ -246,5 +246,21 @@ TEST_F(LostPacks, AClientIsAnsweredOnlyByACheckThatBeganAfterItAsked) {
   }
 }
 
+TEST_F(LostPacks, AVersionThatIsDeniedIsNamedAndStopsNoOthersSample) {
+  std::set<TxnId> sampled;
+  bool denies = true;
+  look = [&](const CheckTask& task) {
+    const TxnId txn = *sampled.insert(task.portion.root.segment.id.pack.txn).first;
+    return denies && txn == txn_of(14) ? TaskResult{failure(Errc::refused, "denied")} : TaskResult{};
+  };
+  serve(14);
+  rig.pass(2s);
+  EXPECT_EQ(sampled.size(), 14);
+  EXPECT_THAT(rig.ask(query::Health{}).health.problems, ElementsAre(testing::HasSubstr("version 14")));
+  denies = false;
+  rig.pass(11s);
+  EXPECT_THAT(rig.ask(query::Health{}).health.problems, IsEmpty());
+}
+
 }  // namespace
 }  // namespace cairn::commit
