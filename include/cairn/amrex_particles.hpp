@@ -36,6 +36,16 @@ struct ParticleRows {
   ParticleRows(std::size_t count, std::size_t real_rows, std::size_t int_rows)
       : ids(count), reals(count * real_rows), ints(count * int_rows) {}
 
+  /// The greatest that AMReX has counted out. Those from NoSplitParticleID up are marks.
+  amrex::Long last_id() const {
+    amrex::Long last = 0;
+    for (const std::uint64_t packed : ids) {
+      const amrex::Long id = amrex::ConstParticleIDWrapper(packed);
+      if (id < amrex::LongParticleIds::NoSplitParticleID) last = std::max(last, id);
+    }
+    return last;
+  }
+
   /// Those that were marked as invalid stay in a tile until the next Redistribute.
   void drop_invalid() {
     std::vector<bool> valid;
@@ -119,9 +129,7 @@ inline void put_piece(Transaction& transaction, const std::string& name, const P
     const auto [least, greatest] = std::minmax_element(row, row + count);
     bounds.insert(bounds.end(), {*least, *greatest});
   }
-  const amrex::Long last_id =
-      amrex::ConstParticleIDWrapper(*std::max_element(rows.ids.begin(), rows.ids.end()));
-  bounds.insert(bounds.end(), {0, static_cast<double>(std::max(last_id, next_id - 1))});
+  bounds.insert(bounds.end(), {0, static_cast<double>(std::max(rows.last_id(), next_id - 1))});
   const auto put = [&](const char* array, const auto& values, std::size_t length) {
     using Value = std::decay_t<decltype(values[0])>;
     transaction.put_box(name + array, rows_at(piece, values.size() / length, length),
@@ -198,7 +206,10 @@ amrex::Long read_particles(const Version& version, const std::string& name, Cont
       const std::size_t before = tile.numParticles();
       tile.resize(before + batch[i].ids.size());
       copy_tile<Direction::to_device>(tile, before, batch[i]);
-      next_id = std::max(next_id, static_cast<amrex::Long>(bounds[i].back()) + 1);
+      // Release 0.5.0 noted a mark as the last ID.
+      const auto noted = static_cast<amrex::Long>(bounds[i].back());
+      next_id = std::max(
+          next_id, 1 + (noted < amrex::LongParticleIds::NoSplitParticleID ? noted : batch[i].last_id()));
     }
   }
   return next_id;

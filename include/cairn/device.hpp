@@ -13,8 +13,7 @@ enum class Direction : std::uint8_t { to_host, to_device };
 /// device's earlier work on that memory, and be complete on return. Only the thread that is in a put or a
 /// read calls it, and never after that has returned.
 ///
-/// It is also asked for bytes between the cells, such as ghost cells. A read writes those back as they were,
-/// so no kernel may change them meanwhile.
+/// A put also asks it for bytes between the cells, such as ghost cells. A read writes only the cells.
 using DeviceCopy = std::function<void(void* to, const void* from, std::size_t size, Direction direction)>;
 
 }  // namespace cairn

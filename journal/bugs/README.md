@@ -89,6 +89,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Saving and restoring files
 
+- [A restore stopped midway in a folder with the sticky bit](restore-stops-in-a-sticky-folder.md)
+- [A `put` on a saved folder left a version that could not be restored](put-spoils-a-saved-folder.md)
+- [A handled signal failed a call in the mount](signal-fails-a-lookup.md)
+- [The mount gave a name its former bytes](mount-keeps-a-name-too-long.md)
 - [`save --base` missed two changed signs](base-digest-misses-two-signs.md)
 - [An empty host passed after the ranks had changed](empty-host-passes-on-other-ranks.md)
 - [`restore` replaced a file that was mapped for writing](restore-replaces-a-mapped-file.md)
@@ -154,6 +158,20 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Libraries and languages
 
+- [A save at the interpreter's end hung or failed](python-saves-as-it-ends.md)
+- [Fortran dropped queued gets in silence](fortran-drops-queued-gets.md)
+- [Sound reals could not be read as complex numbers](wide-frame-splits-a-complex-number.md)
+- [One split particle used up AMReX's IDs](split-particle-uses-up-ids.md)
+- [A child that was forked beside a `begin` hung](fork-inherits-a-guard.md)
+- [The library tripped floating-point traps in two more places](library-trips-traps-again.md)
+- [Histories hid old complex cells, and made unsigned ones negative](history-misreads-cells.md)
+- [Python saved other numbers where no type showed it](untyped-values-change.md)
+- [Renaming a result's fields changed later reads](shared-dtype-is-renamed.md)
+- [Reads changed memory that they did not name](reads-change-other-memory.md)
+- [An HDF5 export appeared although a write had failed](hdf5-export-keeps-a-failed-write.md)
+- [Zarr exports lost their zeros](zarr-export-loses-zeros.md)
+- [An index beyond the end gave another cell in xarray](xarray-index-wraps-around.md)
+- [Two openings of a run shared dask's keys](dask-mixes-two-openings.md)
 - [Structs were saved as addresses, or cut short](structs-are-taken-at-their-word.md)
 - [Some ways out dropped a background commit in silence, or never ended](ways-out-drop-a-commit.md)
 - [An exit committed memory that its destructors had freed](exit-reads-freed-memory.md)

@@ -8,9 +8,11 @@
 - **Cause:** Each way out had its own code, or none. Any exception counted as word of the failure, and a thread guessed
   when a worker had ended.
 - **Fix:** Every ending first aborts what cannot commit, then waits, then tells. `quick_exit` has a handler. Python
-  wraps `os._exit`, `os.execv` and `os.execve` from its first background commit on, which also replaces the guessing
+  wraps `os._exit`, `os.execv` and `os.execve` at its import, which also replaces the guessing
   thread, as workers end by `os._exit`. With a status other than 0 these only tell, since a watchdog must not be held
   back.
 - **Test:** tests/system/test_processes.py, the case `throw` in test_borrowed.py, and tests/python/test_process.py.
-- **Limit:** C's `_exit` and `exec`, a signal, and a name that Python bound to `os._exit` before the first commit cannot
-  be seen.
+- **Wrong at first:** The wrapping began at the first commit, and so missed `from os import _exit`. And the exit aborted
+  every open version, also one of another run that an older `atexit` handler was to commit. A tester (a model) showed
+  both. Names that modules have bound are now replaced too, and only what holds up a commit is aborted.
+- **Limit:** C's `_exit` and `exec`, `MPI_Abort`, a signal, and an alias of `os._exit` from before the import cannot be seen.

@@ -77,7 +77,7 @@ ConfigTable ConfigTable::load(const std::filesystem::path& file) {
     root = std::make_shared<toml::table>(toml::parse(read_text(file)));
   } catch (const toml::parse_error& error) {
     // The parser quotes what it stumbled on, which may be a secret.
-    static const std::regex quoted("'[^']{13,}'");
+    const std::regex quoted("'[^']{13,}'");
     const std::string cause = std::regex_replace(std::string(error.description()), quoted, "the text");
     fail(Errc::invalid, "{}: line {}: not valid TOML, which is UTF-8 with text in quotes: {}", file.string(),
          error.source().begin.line, cause);

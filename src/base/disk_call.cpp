@@ -3,6 +3,8 @@
 #include <mutex>
 #include <set>
 
+#include "base/fork.hpp"
+
 namespace cairn {
 namespace {
 
@@ -12,10 +14,7 @@ struct Calls {
   std::uint64_t last = 0;
 };
 
-Calls& calls() {
-  static Calls all;
-  return all;
-}
+Calls& calls() { return per_process<Calls>(); }
 
 }  // namespace
 

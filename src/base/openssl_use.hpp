@@ -5,7 +5,8 @@
 namespace cairn {
 
 /// Holds back every fork while it exists. Have one around each use of OpenSSL that a host program can reach,
-/// through curl too, and do not wait for long under it. They may nest.
+/// through curl too, and do not wait for long under it. They may nest. It also serves around a function's
+/// static, whose guard a child would inherit as taken.
 class OpenSslUse {
  public:
   OpenSslUse();

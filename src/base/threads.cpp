@@ -9,6 +9,7 @@
 #include <memory>
 
 #include "base/address_space.hpp"
+#include "base/floating_point.hpp"
 #include "base/limits.hpp"
 #include "base/result.hpp"
 #include "base/thread_cpus.hpp"
@@ -35,6 +36,7 @@ std::jthread start_thread(std::function<void(std::stop_token)> work) {
     constexpr std::size_t usual_stack_bytes = 8 * MiB;
     if (!address_space_has(usual_stack_bytes)) throw std::system_error(ENOMEM, std::generic_category());
     return std::jthread([work = std::move(work)](std::stop_token stop) {
+      const FloatingPointModes plain;
       move_to_thread_cpus();
       work(std::move(stop));
     });

@@ -28,6 +28,9 @@ struct Unshared {
   std::set<int> numbers;
 };
 
+// Before any fork can find the static half made.
+[[gnu::constructor]] void watch_descriptors() { Unshared::all(); }
+
 }  // namespace
 
 UnsharedDescriptor::UnsharedDescriptor(Descriptor descriptor) : Descriptor(std::move(descriptor)) {

@@ -46,6 +46,20 @@ void check_writable(Folder& target, std::string_view path, const struct stat& ab
        target.show(path));
 }
 
+/// Whether the folder's sticky bit keeps this process from moving other users' names.
+bool guards_names(Folder& target, std::string_view folder) {
+  const auto about = target.status(folder);
+  if (!about || (about->st_mode & S_ISVTX) == 0) return false;
+  // O_NOATIME takes the same right: to own it, or to act for its owner.
+  return !attempt([&] { return target.open(folder, O_RDONLY | O_DIRECTORY | O_NOATIME); }).ok();
+}
+
+void check_is_own(Folder& target, std::string_view path) {
+  if (const auto about = target.status(path); !about || about->st_uid == geteuid()) return;
+  fail(Errc::invalid, "{} is another user's, in a folder with the sticky bit; nothing was moved",
+       target.show(path));
+}
+
 void check_own_staging(Folder& target, const std::string& name) {
   if (faccessat(target.locate(name).folder, name.c_str(), W_OK | X_OK, AT_EACCESS) == 0 || errno != EACCES)
     return;
@@ -91,6 +105,7 @@ void fail_out_of_reach(const Folder& target, std::string_view path) {
 }
 
 void check_can_move(Folder& target, std::string_view path) {
+  if (guards_names(target, parent_of(path))) check_is_own(target, path);
   for (; !path.empty(); path = parent_of(path)) check_not_mounted(target, path);
 }
 
@@ -108,6 +123,14 @@ void check_folders(Folder& target, const std::vector<Entry>& entries,
     merged.insert(path);
   }
   for (const std::string_view parent : merged) {
+    if (guards_names(target, parent)) {
+      for (const std::string& name : target.names_in(parent)) {
+        const Entry* entry = find(entries, join(parent, name));
+        const auto there = entry != nullptr ? target.status(entry->path) : std::nullopt;
+        if (there && (entry->kind != Kind::folder || !S_ISDIR(there->st_mode)))
+          check_is_own(target, entry->path);
+      }
+    }
     for (const std::string& name : target.folders_in(parent)) {
       const std::string path = join(parent, name);
       if (name.starts_with(staging_prefix) && parent.empty()) check_own_staging(target, path);

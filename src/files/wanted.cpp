@@ -1,7 +1,6 @@
 #include "files/wanted.hpp"
 
 #include <algorithm>
-#include <climits>
 #include <ranges>
 #include <set>
 
@@ -21,15 +20,7 @@ using Sources = std::map<std::string_view, const Entry*>;
 
 void check_path(std::string_view path, const Entry& source) {
   if (path.empty() && source.kind == Kind::folder) return;
-  if (path.starts_with('/')) refuse(source.path, "it starts with a slash");
-  if (path.starts_with(staging_prefix)) refuse(source.path, "that name marks an unfinished restore");
-  if (path.find('\0') != std::string_view::npos) refuse(source.path, "it has a zero byte");
-  for (std::size_t start = 0, end = 0; start <= path.size(); start = end + 1) {
-    end = std::min(path.find('/', start), path.size());
-    const std::string_view name = path.substr(start, end - start);
-    if (name.empty() || name == "." || name == "..") refuse(source.path, "a name in it is empty, . or ..");
-    if (name.size() > NAME_MAX) refuse(source.path, "a name in it has over 255 bytes");
-  }
+  if (const std::string_view flaw = flaw_as_path(path); !flaw.empty()) refuse(source.path, flaw);
 }
 
 /// Which rank gets which saved folder: its own if the count of ranks is the same. Otherwise they go in turn.

@@ -231,4 +231,12 @@ void decode_frame(ByteView bytes, ByteSpan out) {
   fail(Errc::refused, "a frame uses a codec that this Cairn does not know: upgrade it");
 }
 
+void check_decoding(ByteView bytes) {
+  while (!bytes.empty()) {
+    const FrameSizes sizes = frame_sizes(bytes);
+    decode_frame(bytes, Buffer::allocate(sizes.raw).span());
+    bytes = bytes.subspan(sizes.stored);
+  }
+}
+
 }  // namespace cairn::format

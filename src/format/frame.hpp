@@ -86,5 +86,8 @@ FrameSizes frame_sizes(ByteView bytes);
 /// Decodes the checked frame at the start of `bytes`. `out` has its raw size, at any alignment. Safe on
 /// any input and any thread. Throws Corrupt, or Refused for a codec from a newer format.
 void decode_frame(ByteView bytes, ByteSpan out);
+/// Decodes checked frames that lie end to end, which shows what their checksums cannot: a fault of the
+/// encoder.
+void check_decoding(ByteView bytes);
 
 }  // namespace cairn::format

@@ -5,7 +5,9 @@
 
 #include <array>
 #include <climits>
+#include <csignal>
 #include <deque>
+#include <fstream>
 #include <unordered_map>
 
 #include "base/interrupt.hpp"
@@ -16,12 +18,21 @@ namespace cairn::mount {
 namespace {
 
 constexpr double final_seconds = 86400;
-/// For so long, a version that was pruned or lost may still be entered.
+/// For so long, a run's name is kept. That of a version never is, as it may come to stand for other bytes.
 constexpr double passing_seconds = 1;
-/// Few programs expect EINTR from a file, so a signal ends only a call that has hung for this long.
-constexpr Millis least_interrupted = 2s;
 /// Calls that wait for the store must not keep out those that do not.
 constexpr unsigned most_calls = 256;
+
+/// The kernel tells of every signal, and never repeats a call that has failed for one. It adds SIGKILL to
+/// those that are fatal.
+bool is_being_killed(pid_t thread) {
+  std::ifstream status(fmt::format("/proc/{}/status", thread));
+  std::uint64_t pending = 0;
+  for (std::string word; status >> word;) {
+    if (word == "SigPnd:") status >> std::hex >> pending;
+  }
+  return (pending >> (SIGKILL - 1) & 1) != 0;
+}
 
 /// The nodes that the kernel knows, and its open files and folders. Each is known by a number that is never
 /// used again. What the kernel does not give back before an unmount ends with this.
@@ -89,8 +100,8 @@ class Server {
   static void handle(fuse_req_t request, Arguments... arguments) {
     Server& server = *static_cast<Server*>(fuse_req_userdata(request));
     bool interrupted = false;
-    const InterruptScope scope([&, due = after(least_interrupted)] {
-      interrupted = Clock::now() >= due && fuse_req_interrupted(request) != 0;
+    const InterruptScope scope([&] {
+      interrupted = fuse_req_interrupted(request) != 0 && is_being_killed(fuse_req_ctx(request)->pid);
       return interrupted || fuse_session_exited(server.session) != 0;
     });
     const auto outcome = attempt([&] { (server.*Call)(request, arguments...); });
@@ -104,7 +115,9 @@ class Server {
     const auto folder = nodes_.at(parent);
     std::unique_ptr<Node> found = folder->child(name);
     fuse_entry_param entry{.attr_timeout = final_seconds};
-    entry.entry_timeout = folder->is_final() ? final_seconds : found ? passing_seconds : 0;
+    entry.entry_timeout = folder->is_final()                ? final_seconds
+                          : found && parent == FUSE_ROOT_ID ? passing_seconds
+                                                            : 0;
     if (found) {
       entry.ino = remember(std::move(found));
       entry.attr = nodes_.at(entry.ino)->status();

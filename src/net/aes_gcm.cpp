@@ -75,6 +75,7 @@ class OpenSslGcm final : public AesGcm {
 /// The library's table of functions for this processor. Without vector AES, which it uses only with AVX-512,
 /// they are no faster than OpenSSL's. Its own flags ignore whether the kernel has turned AVX-512 on.
 const IMB_MGR* ipsec_functions() {
+  const OpenSslUse no_fork;
   static const IMB_MGR* const functions = []() -> IMB_MGR* {
     constexpr std::uint64_t needed = IMB_CPUFLAGS_SSE | IMB_FEATURE_VAES;
     if ((imb_get_feature_flags() & needed) != needed || !__builtin_cpu_supports("avx512vl")) return nullptr;

@@ -168,6 +168,17 @@ TEST_F(Plot, ParticlesComeBackOnOtherRanksAndGrids) {
   EXPECT_EQ(Tracers::ParticleType::NextID(), next_id);
 }
 
+TEST_F(Plot, TheMarkOfASplitParticleUsesUpNoIds) {
+  for (auto& [place, tile] : tracers.GetParticles(0)) {
+    if (tile.numParticles() > 0) tile.GetArrayOfStructs()[0].id() = amrex::LongParticleIds::NoSplitParticleID;
+  }
+  save_on_three_ranks();
+  const amrex::Long next_id = Tracers::ParticleType::NextID();
+  Tracers::ParticleType::NextID(1);
+  restored(1);
+  EXPECT_EQ(Tracers::ParticleType::NextID(), next_id);
+}
+
 TEST_F(Plot, ParticlesComeBackWithOrWithoutTiles) {
   Tracers::do_tiling = true;
   Tracers::tile_size = IntVect(2);

@@ -62,6 +62,11 @@ grep 'nobody waited for the commit' told
 grep buffered printed
 grep buffered written
 
+echo "== A history trips no trap, and reads that are dropped say so"
+gfortran strict.f90 checks.o "${flags[@]}" -ffpe-trap=invalid -o strict
+./strict 2>told
+(($(grep -c 'nobody waited for 1 queued' told) == 2))
+
 echo "== Integer communicators"
 mpifort ranks.f90 checks.o "${flags[@]}" -o ranks
 launch 3 ./ranks

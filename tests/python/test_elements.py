@@ -123,3 +123,54 @@ def test_packed_structs_are_not_taken_for_integers(run: cairn.Run) -> None:
     cells: Any = (Cell * 100)()
     with pytest.raises(cairn.Invalid, match="records"):
         run.begin(1).put_box("cells", [0], cells)
+
+
+def test_a_read_of_some_fields_leaves_the_others(run: cairn.Run) -> None:
+    particles: Any = np.array([(1, 2, 3)] * 9, [("x", "f8"), ("charge", "f8"), ("v", "f8")])
+    version = save(run, some=particles[["x", "v"]])
+    reads: list[Any] = [lambda out: version.get("some", out), lambda out: version["some"].read(..., out),
+                        lambda out: version.get_many({"some": out}),
+                        lambda out: version.read_into([("some", 0, out)])]
+    for read in reads:
+        particles[:] = (0, 99, 0)
+        read(particles[["x", "v"]])
+        assert particles.tolist() == [(1, 99, 3)] * 9
+
+
+def test_no_read_leaves_its_values_under_an_old_mask(run: cairn.Run) -> None:
+    with run.begin(1) as tx:
+        tx.put("u", [1.0, 2.0])
+        tx.put_box("u", [0], [1.0, 2.0])
+    version = run.open(1)
+    out = np.ma.masked_invalid([0, np.nan])  # type: ignore[no-untyped-call]
+    reads: list[Any] = [lambda: version.get("u", out), lambda: version["u"].read(..., out),
+                        lambda: version.array("u").read(out=out)]
+    for read in reads:
+        pytest.raises(cairn.Invalid, read).match("masked")
+
+
+def test_renaming_the_fields_of_a_result_changes_no_other(run: cairn.Run) -> None:
+    version = save(run, p=np.zeros(3, [("x", "f8"), ("z", "f8")]))
+    block = version["p"]
+    for result in version.get("p"), block[:]:
+        result.dtype.names = ("z", "x")
+    assert block[:].dtype.names == version.get("p").dtype.names == ("x", "z")
+
+
+def test_integers_are_not_rounded_where_no_type_shows_it(run: cairn.Run) -> None:
+    class Table:
+        def __array__(self, dtype: Any = None, copy: Any = None) -> Any:
+            return np.column_stack([[2 ** 60 + 1], [0.5]]).astype(dtype)
+
+    records = [np.array([(2 ** 60 + 1,)], [("id", kind)]) for kind in ("i8", "u8")]
+    tx = run.begin(1)
+    for values in Table(), records:
+        pytest.raises(cairn.Invalid, tx.put, "ids", values).match("rounded")
+
+
+def test_a_tensor_of_bfloat16_is_not_taken_for_float16(run: cairn.Run) -> None:
+    class Tensor:
+        dtype = "torch.bfloat16"
+        __cuda_array_interface__ = {"typestr": "<f2", "shape": (0,)}
+
+    pytest.raises(cairn.Invalid, run.begin(1).put, "weights", Tensor()).match("bfloat16")

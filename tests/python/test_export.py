@@ -126,3 +126,50 @@ def test_a_failure_leaves_nothing_under_the_name(run: cairn.Run, tmp_path: Path,
     assert not path.exists()
     path.write_text("mine")
     assert status("1", path) == 2 and path.read_text() == "mine"
+
+
+def test_zeros_are_stored_and_are_not_missing(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    with run.begin(1) as tx:
+        tx.put("still", np.zeros(9))
+        tx.put_box("ids", (0,), [0, 2 ** 60 + 1])
+        tx.put_box("ids", (MiB,), [0])
+    cairn.export(run.open(1), path := tmp_path / f"out.{ending}")
+    wanted = np.zeros(MiB + 1, int)
+    wanted[1] = 2 ** 60 + 1
+    assert_same(opened(path)["ids"][...], wanted)
+    if ending == "zarr":
+        assert_same(xarray.open_zarr(path, consolidated=False).ids.values, wanted)
+        for name in "ids", "blocks/still":
+            assert opened(path)[name].nchunks_initialized == opened(path)[name].nchunks
+
+
+def test_nested_records_can_be_opened_or_are_refused(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    records = np.ones(2, [("a", "i2"), ("b", [("c", "f8"), ("d", "i4")])])
+    version, path = save(run, records=records), tmp_path / f"out.{ending}"
+    try:
+        cairn.export(version, path)
+    except cairn.Invalid:
+        assert ending == "zarr" and not zarr.__version__.startswith("2.") and not path.exists()
+    else:
+        assert_same(opened(path)["blocks/records"][...], records)
+
+
+def test_a_disk_that_is_full_for_a_moment_fails_it(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    save(run, a=noise(2000), b=noise(2000))
+    path = tmp_path / f"out.{ending}"
+    script(run, f"""
+        import resource
+        version = run.open(1)
+        blocks = version.get_many(["a", "b"])
+
+        class WhileFull:
+            def items(self):
+                resource.setrlimit(resource.RLIMIT_FSIZE, (1, -1))
+                try:
+                    yield from blocks.items()
+                finally:
+                    resource.setrlimit(resource.RLIMIT_FSIZE, (-1, -1))
+
+        version.get_many = lambda keys: WhileFull()
+        cairn.export(version, {str(path)!r})""", status=1)
+    assert not path.exists()

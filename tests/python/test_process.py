@@ -1,10 +1,14 @@
 """The interpreter's exit, and fork."""
 
+import subprocess
+import sys
+import textwrap
+
 import pytest
 
 import cairn
 
-from .support import script
+from .support import PATIENCE_S, script
 
 DOOMED = "run.begin(1, cairn.Participant(0, 2, 'job'), deadline=0.2).commit_async()"
 
@@ -32,6 +36,20 @@ def test_exit_fails_for_a_commit_that_failed(run: cairn.Run, code: str) -> None:
 
 def test_exit_fails_for_a_commit_of_an_exit_handler(run: cairn.Run) -> None:
     script(run, f"import atexit; atexit.register(lambda: {DOOMED})", status=1)
+
+
+@pytest.mark.parametrize("when", ["last = Last()", "import atexit; atexit.register(Last)"])
+def test_a_last_save_as_the_interpreter_ends(run: cairn.Run, when: str) -> None:
+    script(run, f"""
+        class Last:
+            def __del__(self, run=run, values=np.arange(9)):
+                tx = run.begin(1)
+                tx.put("step", 7)
+                tx.put("values", values, copy=False)
+                tx.commit_async()
+        {when}
+        """)
+    assert run.open(1).get("step") == 7
 
 
 def test_exit_keeps_the_programs_own_failure(run: cairn.Run) -> None:
@@ -92,6 +110,25 @@ def test_every_ending_saves_a_commit_that_an_open_version_holds_up(run: cairn.Ru
 @pytest.mark.parametrize("ending, status", [*zip(WAYS_OUT, [1, 0]), ("os._exit(9)", 9)])
 def test_no_way_out_hides_a_failure(run: cairn.Run, ending: str, status: int) -> None:
     assert "a commit" in script(run, f"commit = {DOOMED}; {ending}", status=status).stderr
+
+
+@pytest.mark.parametrize("ending", ["_exit(0)", ""])
+def test_what_was_set_up_before_the_import_works_too(store: cairn.Store, run: cairn.Run, ending: str) -> None:
+    subprocess.run([sys.executable, "-c", textwrap.dedent(f"""
+        from os import _exit
+        import atexit
+        atexit.register(lambda: other.commit())
+        import cairn
+        other = cairn.connect().run("{run.name}-other").begin(1)
+        ranks = [cairn.connect().run("{run.name}").begin(1, cairn.Participant(rank, 2, "job"))
+                 for rank in range(2)]
+        for rank, tx in enumerate(ranks):
+            tx.put(str(rank), bytes(32 << 20), copy=False)
+            tx.commit_async()
+        {ending}
+        """)], check=True, timeout=PATIENCE_S)
+    assert run.newest() == 1
+    assert store.run(f"{run.name}-other").newest() == (None if ending else 1)
 
 
 def test_a_worker_that_a_daemon_thread_forked_lives_to_hear_of_a_failure(run: cairn.Run) -> None:

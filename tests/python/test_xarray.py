@@ -119,3 +119,19 @@ def test_dask_computes_in_other_processes(run: cairn.Run, tmp_path: Path) -> Non
 
 def test_cairn_alone_imports_none_of_the_tools(run: cairn.Run) -> None:
     script(run, "assert not {'xarray', 'pandas', 'dask', 'yt', 'h5py', 'zarr'} & set(sys.modules)")
+
+
+def test_two_openings_share_no_values(run: cairn.Run) -> None:
+    opened = []
+    for value in 1.0, 2.0:
+        with run.begin_next(step=0, history="trust") as tx:
+            tx.put_box("u", (0,), [value])
+        opened.append(xarray.open_dataset(f"cairn://{run.name}", engine="cairn", chunks={}))
+    assert [(ds.u.item(), ds.version.item()) for ds in dask.compute(*opened)] == [(1, 1), (2, 2)]
+
+
+def test_an_index_beyond_the_end_is_an_error(run: cairn.Run) -> None:
+    put(run, 0, (0,), u=[1, 2, 3])
+    cells = xarray.open_dataset(run.name, engine="cairn").u.variable
+    for index in (0, 3), (1, 0), (0, [0, 4]):
+        pytest.raises(IndexError, lambda: cells[index].values)

@@ -92,6 +92,39 @@ int fork_among_threads(const std::string& name) {
   return 0;
 }
 
+/// Children save while another thread of their parent begins its first version.
+int fork_beside_a_begin(const std::string& name) {
+  const auto own_run = [&] {
+    return cairn::Store::connect().run(name + std::to_string(std::random_device()()));
+  };
+  const auto save = [&](const cairn::Run& run) {
+    auto transaction = run.begin(1, {}, {.reuse = 1});
+    transaction.put("key", name);
+    transaction.commit();
+  };
+  const cairn::Run run = own_run();
+  run.newest();
+  const std::jthread saver([&] { save(run); });
+  for (int child = 0; child < 6; ++child) {
+    if (fork() != 0) continue;
+    alarm(60);
+    save(own_run());
+    _exit(0);
+  }
+  int failed = 0;
+  for (int status = 0; wait(&status) > 0;) failed += status != 0 ? 1 : 0;
+  return failed;
+}
+
+int fork_beside_begins(const std::string& name) {
+  int status = 0;
+  for (int round = 0; round < 25 && status == 0; ++round) {
+    if (fork() == 0) _exit(fork_beside_a_begin(name));
+    wait(&status);
+  }
+  return status == 0 ? 0 : 1;
+}
+
 int begin_in_c(const std::string& name, const cairn_participant* me) {
   // Never closed, as in most C and Fortran programs.
   static cairn_store* store = nullptr;
@@ -137,6 +170,7 @@ int begin_in_c(const std::string& name, const cairn_participant* me) {
 int act(const std::string& name, std::string_view what) {
   if (what == "fork") return fork_in_a_transaction(name);
   if (what == "fork-among-threads") return fork_among_threads(name);
+  if (what == "fork-beside-begins") return fork_beside_begins(name);
   if (what.starts_with("handler")) exit_with_a_loan(name, what == "handler-waits");
   const cairn_participant in_c{sizeof in_c, 0, what == "c-alone" ? 1U : 0U};
   if (what.starts_with("c")) return begin_in_c(name, what == "c" ? nullptr : &in_c);

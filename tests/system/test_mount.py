@@ -220,6 +220,22 @@ def test_signals_end_a_reader_and_a_mount_that_wait(cluster: Cluster, tmp_path: 
             assert b"No such file" not in reader.communicate()[1] and reader.returncode != 0
 
 
+def test_a_signal_that_is_handled_fails_no_call(cluster: Cluster, tmp_path: Path) -> None:
+    script = "import os, signal, sys; signal.signal(signal.SIGUSR1, lambda *_: 0); os.stat(sys.argv[1])"
+    with mounting(cluster, tmp_path / "mount", "--timeout", "5s"), cluster.paused(*range(6)):
+        reader = subprocess.Popen([sys.executable, "-c", script, tmp_path / "mount/r"],
+                                  stderr=subprocess.PIPE)
+        wait_for("it to wait", lambda: "request_wait" in Path(f"/proc/{reader.pid}/wchan").read_text())
+        reader.send_signal(signal.SIGUSR1)
+        assert b"Input/output error" in reader.communicate()[1]
+
+
+def test_a_step_that_is_saved_anew_shows_at_once(shared: Cluster, run: str, top: Path) -> None:
+    for data in b"1", b"2", b"3":
+        shared.run("put", run, int(data), block(shared, "data", data), "--step", 5, "--history", "trust")
+        assert (top / run / "step:5/data").read_bytes() == data
+
+
 def test_a_reader_that_a_prune_overtakes_fails(cluster: Cluster, tmp_path: Path) -> None:
     top = tmp_path / "mount"
     put_cold(cluster, "r", 1, 3 * MiB)

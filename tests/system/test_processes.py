@@ -102,3 +102,8 @@ def test_a_forked_child_gets_errors_and_leaves_the_parent_alone(shared: Cluster,
 @pytest.mark.skipif("san" in BIN.parent.name, reason="the sanitizers' own locks are not safe across a fork")
 def test_a_child_connects_whatever_its_parents_threads_were_doing(start: Start, run: str) -> None:
     start("--nodes", 4, "--tls", "always").run(run, "fork-among-threads", program="process_probe")
+
+
+@pytest.mark.skipif("san" in BIN.parent.name, reason="the sanitizers' own locks are not safe across a fork")
+def test_a_child_saves_beside_its_parents_first_begin(shared: Cluster, run: str) -> None:
+    shared.run(run, "fork-beside-begins", program="process_probe")

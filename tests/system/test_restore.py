@@ -37,6 +37,17 @@ def test_keys_that_cannot_be_files_are_refused(shared: Cluster, run: str, tmp_pa
     assert describe(home) == before
 
 
+def test_a_put_leaves_a_saved_folder_restorable(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"input": 1, "sub/field": 1})
+    (tree / "latest").symlink_to("sub")
+    cairn(shared, "save", run, 1, tree)
+    for key in "./input", "input/more", "sub", "latest/field":
+        refused = shared.run("put", run, "next", f"{key}={tree / 'input'}", "--base", 1, code=None)
+        assert refused.code != 0 and "cannot be a file" in refused.err
+    shared.run("put", run, "next", f"sub/new/more={tree / 'input'}", "--base", 1)
+    cairn(shared, "restore", run, "restart", tmp_path / "copy")
+
+
 def test_no_link_leads_outside(shared: Cluster, run: str, tmp_path: Path) -> None:
     outside = write(tmp_path / "outside", {"file": b"safe"})
     tree = write(tmp_path / "tree", {name: b"new" for name in (
@@ -55,7 +66,9 @@ def test_no_link_leads_outside(shared: Cluster, run: str, tmp_path: Path) -> Non
     restored = describe(target)
     assert restored.pop("./merged/own") and restored == describe(tree)
 
-    shared.run("put", run, 2, "--base", 1, block(shared, "escape/file", b"through the version's own link"))
+    # A put on that base is refused, unless it brings a list as a save does.
+    shared.run("put", run, 2, "--base", 1, block(shared, "escape/file", b"through the version's own link"),
+               block(shared, ".cairn/list/0", shared.run("get", run, 1, ".cairn/list/0").out))
     cairn(shared, "restore", run, 2, target, code=INVALID)
     assert describe(outside) == before
 

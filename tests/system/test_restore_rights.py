@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster
-from support import REFUSED, block
+from support import INVALID, REFUSED, block
 from trees import ACCESS_LIST, access_list, cairn, markers, on_hosts, write
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="only root can give a file away")
@@ -101,3 +101,17 @@ def test_one_whom_a_saved_list_shut_out_stays_out(shared: Cluster, run: str, tmp
     cairn(shared, "save", run, 1, tree)
     cairn(shared, "restore", run, 1, tree)
     assert [rights(tree / name)[1] for name in ("user", "group", "nobody")] == [0o600, 0o640, 0o644]
+
+
+@needs_root
+@pytest.mark.parametrize("theirs", ["b", "extra"])
+def test_a_sticky_folder_is_refused_before_anything_moves(shared: Cluster, run: str, tmp_path: Path,
+                                                          theirs: str) -> None:
+    state = write(tmp_path / "state", {"a": b"1", "b": b"1"})
+    cairn(shared, "save", run, 1, state)
+    write(state, {"a": b"2", theirs: b"2"})
+    give(state, 1234, 0, 0o1777)
+    give(state / theirs, 1234, 0, 0o666)
+    assert restore_unprivileged(shared, run, 1, state, "--extra", "move").returncode == INVALID
+    assert (state / "a").read_bytes() == b"2" and not markers(state)
+    cairn(shared, "restore", run, 1, state, "--extra", "move")

@@ -16,6 +16,8 @@ module cairn_reading
     !> they are all there.
     integer(int64), allocatable :: words(:)
     integer(int64), allocatable :: starts(:)
+  contains
+    final :: drop_reads
   end type
 
   abstract interface
@@ -30,6 +32,11 @@ module cairn_reading
   end type
 
 contains
+
+  impure elemental subroutine drop_reads(reads)
+    type(cairn_reads), intent(inout) :: reads
+    if (.not. reads%failed) call tell_dropped(reads%count)
+  end subroutine
 
   !> Claims the run and opens its newest fit version, the same for all ranks. Not found only if there surely
   !> is none. All ranks must call it at once.
@@ -222,7 +229,10 @@ contains
     end do
     code = c_get_sections(version%handle, reads%requests, reads%count)
     reads%failed = code /= cairn_ok
-    if (code == cairn_ok) reads = cairn_reads()
+    if (code == cairn_ok) then
+      reads%count = 0  ! The assignment finalizes it.
+      reads = cairn_reads()
+    end if
     call finish(code, stat, errmsg)
   end subroutine
 

@@ -16,6 +16,8 @@ module cairn_region_reads
     integer :: count = 0
     logical :: failed = .false.  !< It is kept for another try, unless cairn_add starts a new list.
     type(region), allocatable :: items(:)
+  contains
+    final :: drop_regions
   end type
 
   !> A cell in one version.
@@ -34,6 +36,11 @@ module cairn_region_reads
   end interface
 
 contains
+
+  impure elemental subroutine drop_regions(regions)
+    type(cairn_regions), intent(inout) :: regions
+    if (.not. regions%failed) call tell_dropped(int(regions%count, int64))
+  end subroutine
 
   subroutine cairn_open_array(version, name, array, stat, errmsg)
     type(cairn_version), intent(in) :: version
@@ -124,6 +131,22 @@ contains
     signed = merge(type - 1, type, any(type == [cairn_u8, cairn_u16, cairn_u32, cairn_u64]))
   end function
 
+  integer function too_large_to_sign() result(code)
+    code = failure(cairn_invalid, 'an unsigned cell of 2^63 or more does not fit a signed integer')
+  end function
+
+  !> The library does it, as the program may trap a signalling NaN.
+  subroutine widen_imaginary(type, cells, count, parts)
+    integer, intent(in) :: type
+    type(c_ptr), intent(in) :: cells
+    integer(c_size_t), intent(in) :: count
+    real(real64), intent(out) :: parts(*)
+    integer(c_intptr_t) :: first
+
+    first = transfer(cells, first) + merge(4, 8, type == cairn_c64)
+    call finish(c_series_as_doubles(c_series(1, c_null_ptr, count, type, transfer(first, cells), c_null_ptr), parts))
+  end subroutine
+
   subroutine history_32(run, array, at, samples, first, last, stat, errmsg)
     type(cairn_run), intent(in) :: run
     character(*), intent(in) :: array
@@ -158,6 +181,7 @@ contains
       allocate (samples(list%count))
       call read_sample(pointers_in(list), samples)
       call c_free(result)
+      if (any(samples%type == cairn_u64 .and. samples%exact < 0)) code = too_large_to_sign()
     end if
     call finish(code, stat, errmsg)
   end subroutine
@@ -167,8 +191,7 @@ contains
     type(cairn_sample), intent(inout) :: sample
     type(c_sample), pointer :: theirs
     integer(int64), pointer :: long
-    complex(c_float), pointer :: narrow
-    complex(real64), pointer :: wide
+    real(real64) :: imaginary(1)
 
     call c_f_pointer(address, theirs)
     call read_version_info(theirs%version, sample%version)
@@ -178,12 +201,9 @@ contains
     if (signed(theirs%type) == cairn_i64) then
       call c_f_pointer(theirs%cell, long)
       sample%exact = long
-    else if (theirs%type == cairn_c64) then
-      call c_f_pointer(theirs%cell, narrow)
-      sample%imaginary = aimag(narrow)
-    else if (theirs%type == cairn_c128) then
-      call c_f_pointer(theirs%cell, wide)
-      sample%imaginary = aimag(wide)
+    else if (any(theirs%type == [cairn_c64, cairn_c128])) then
+      call widen_imaginary(theirs%type, theirs%cell, 1_c_size_t, imaginary)
+      sample%imaginary = imaginary(1)
     else if (theirs%type < cairn_i64 .or. theirs%type == cairn_bool) then
       sample%exact = int(theirs%value, int64)
     end if

@@ -1,7 +1,7 @@
 ! Many cells of an array, or regions of it, in each version.
 module cairn_series_reads
   use cairn_values
-  use cairn_region_reads, only: signed
+  use cairn_region_reads, only: signed, too_large_to_sign, widen_imaginary
   implicit none
   private
   public :: cairn_series, cairn_history_many
@@ -92,8 +92,6 @@ contains
     type(c_ptr), pointer :: versions(:)
     logical(c_bool), pointer :: covered(:, :)
     integer(int64), pointer :: long(:, :)
-    complex(c_float), pointer :: narrow(:, :)
-    complex(real64), pointer :: wide(:, :)
     integer(c_size_t) :: extents(2)
 
     extents = [theirs%cells, theirs%count]
@@ -109,12 +107,10 @@ contains
     if (signed(theirs%type) == cairn_i64) then
       call c_f_pointer(theirs%values, long, extents)
       series%exact = long
-    else if (theirs%type == cairn_c64) then
-      call c_f_pointer(theirs%values, narrow, extents)
-      series%imaginary = real(aimag(narrow), real64)
-    else if (theirs%type == cairn_c128) then
-      call c_f_pointer(theirs%values, wide, extents)
-      series%imaginary = aimag(wide)
+      if (theirs%type == cairn_u64 .and. any(long < 0)) code = too_large_to_sign()
+    else if (any(theirs%type == [cairn_c64, cairn_c128])) then
+      allocate (series%imaginary(theirs%cells, theirs%count))
+      call widen_imaginary(theirs%type, theirs%values, product(extents), series%imaginary)
     else if (theirs%type < cairn_i64 .or. theirs%type == cairn_bool) then
       series%exact = int(series%values, int64)
     end if

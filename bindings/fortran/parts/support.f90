@@ -1,12 +1,12 @@
 ! Errors, strings and numbers on their way between Fortran and C.
 module cairn_support
-  use, intrinsic :: iso_fortran_env, only: int8, int16, int32, int64
+  use, intrinsic :: iso_fortran_env, only: error_unit, int8, int16, int32, int64
   use cairn_c_functions
   use cairn_constants
   implicit none
   private
   public :: finish, failure, c_text, copy_text, text_at, integer_from, natural_from, id_from, read_id, ask, tell
-  public :: pointers_in, numbers_in
+  public :: pointers_in, numbers_in, tell_dropped
 
 contains
 
@@ -22,6 +22,12 @@ contains
     message = text_at(c_error())
     if (present(errmsg)) errmsg = message
     if (.not. present(stat)) error stop 'cairn: '//message
+  end subroutine
+
+  subroutine tell_dropped(reads)
+    integer(int64), intent(in) :: reads
+    if (reads > 0) write (error_unit, '(a,i0,a)') 'cairn: nobody waited for ', reads, &
+      ' queued gets, so they were not read'
   end subroutine
 
   integer function failure(code, message)

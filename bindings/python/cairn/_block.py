@@ -9,6 +9,7 @@ from numpy.typing import DTypeLike
 from . import _native
 from ._errors import Invalid
 from ._origin import VersionOrigin
+from ._outs import fill
 from ._records import dtype_of
 from ._slicing import Index, Piece, ascending, by_position, dense_strides, pieces, shape_of
 from ._values import Values, check_out
@@ -17,7 +18,7 @@ from ._values import Values, check_out
 class Block:
     """Indexed as in NumPy, by integers, slices and an ellipsis. Plain bytes are one dimension of uint8."""
 
-    __slots__ = ("_version", "_origin", "key", "nbytes", "dtype", "shape")
+    __slots__ = ("_version", "_origin", "key", "nbytes", "_kind", "shape")
 
     def __init__(self, version: _native.Version, origin: VersionOrigin, key: str, nbytes: int,
                  kind: int | str, shape: tuple[int, ...]):
@@ -25,8 +26,12 @@ class Block:
         self._version = version
         self.key = key
         self.nbytes = nbytes
-        self.dtype: np.dtype[Any] = dtype_of(kind)
+        self._kind = kind
         self.shape = shape or (nbytes // self.dtype.itemsize,)
+
+    @property
+    def dtype(self) -> np.dtype[Any]:
+        return dtype_of(self._kind)
 
     @property
     def ndim(self) -> int:
@@ -41,10 +46,14 @@ class Block:
         chosen = by_position(index, list(map(range, self.shape)))
         shape = shape_of(chosen)
         out = np.empty(shape, self.dtype) if out is None else check_out(out, shape, self.dtype)
-        axes, view = ascending(chosen, np.asarray(out))
-        strides = dense_strides(self.shape, self.dtype.itemsize)
-        for piece, in_place in pieces(axes, strides, view):
-            self._fill(piece, in_place, strides, view[piece.where])
+        strides = dense_strides(self.shape, out.itemsize)
+
+        def read(places: list[Values]) -> None:
+            axes, view = ascending(chosen, np.asarray(places[0]))
+            for piece, in_place in pieces(axes, strides, view):
+                self._fill(piece, in_place, strides, view[piece.where])
+
+        fill((out,), read)
         return out
 
     def _fill(self, piece: Piece, in_place: bool, strides: list[int], out: Values) -> None:

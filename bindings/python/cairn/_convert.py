@@ -5,6 +5,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
+from numpy.ma import MaskedArray
 
 from ._errors import Invalid
 from ._values import Values
@@ -16,7 +17,7 @@ _INTEGER_TYPE = re.compile(r"int\d|datetime|duration", re.IGNORECASE)
 
 def check_storable(values: object) -> None:
     """Refuses what has a meaning that its buffer does not show."""
-    if np.ma.is_masked(values):  # type: ignore[no-untyped-call]
+    if isinstance(values, MaskedArray) and np.count_nonzero(values.mask):
         raise Invalid("some of the values are masked, and a mask is not stored; put .filled() or .data")
     if isinstance(values, (np.datetime64, np.timedelta64)):
         raise Invalid(f"the unit of {values!r} would not be stored; put .astype(int)")
@@ -56,6 +57,21 @@ def _check_columns(values: Any, floats: Values) -> None:
                           f"{floats.dtype}; put each column by itself, with none missing")
 
 
+def _check_untyped(floats: Values) -> None:
+    sizes = np.abs(floats.real)
+    if ((sizes >= _FIRST_INEXACT_INTEGER) & (sizes <= 2.0 ** 64)).any():
+        raise Invalid("this names no types, and has floats that may be rounded integers; put each column by "
+                      "itself, or numpy.asarray of it")
+
+
+def _check_records(values: Any, common: np.dtype[Any]) -> None:
+    if not hasattr(values, "dtype"):
+        for item in values if isinstance(values, Sequence) else ():
+            _check_records(item, common)
+    elif not np.can_cast(values.dtype, common, "equiv"):
+        raise Invalid(f"records of {values.dtype} could be rounded to {common}; give all one dtype")
+
+
 def exact_array(values: Any) -> Values:
     """Converts what has no buffer, such as a list or a table, unless that would change a value."""
     if hasattr(values, "__dask_graph__"):  # Its own conversion drops a mask.
@@ -66,7 +82,11 @@ def exact_array(values: Any) -> Values:
     array = np.asarray(array)
     if array.dtype.kind in "fc":
         _check_columns(values, array)
+    if array.dtype.names:
+        _check_records(values, array.dtype)
     if array.dtype.kind in "fc" and not hasattr(values, "dtype"):
+        if array.ndim > 1 and not isinstance(values, Sequence) and not hasattr(values, "dtypes"):
+            _check_untyped(array)
         # Integers beside floats, or of both signs of 64 bits, become floats.
         large = np.abs(array.real) >= _FIRST_INEXACT_INTEGER
         if large.any():

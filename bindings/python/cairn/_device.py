@@ -57,6 +57,8 @@ def locate(values: Any) -> tuple[Any, Copy | None]:
     # PyTorch's interface omits these.
     if any(getattr(tensor, flag, bool)() for flag in ("is_conj", "is_neg")):
         raise Invalid("the tensor's signs differ from its memory's; use .resolve_conj().resolve_neg()")
+    if any(odd in str(getattr(tensor, "dtype", "")) for odd in ("bfloat", "float8")):
+        raise Invalid(f"the store has no type for {tensor.dtype}; use a .view() of integers")
     if np.dtype(interface["typestr"]).kind not in "biufc":
         raise Invalid(f"the device array has elements of type {interface['typestr']!r}, but they must be "
                       "numbers or booleans; use a view of those")

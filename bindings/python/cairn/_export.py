@@ -8,6 +8,7 @@ import tempfile
 from collections.abc import Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
+from functools import partial
 from itertools import chain, islice, pairwise, product
 from math import prod
 from pathlib import Path
@@ -26,13 +27,19 @@ from ._version import Version
 _CHUNK_BYTES = 2 << 20
 _BATCH_BYTES = 16 << 20
 _MOST_IN_BATCH = 1024
+_MOST_GAP_BYTES = 128 << 30
 _EXIT_CODES: dict[type[Exception], int] = {Invalid: 2, NotFound: 3, Unavailable: 6, Refused: 7}
 
 
 class _Hdf5:
     def __init__(self, path: Path, attributes: dict[str, Any]):
         import h5py  # type: ignore[import]
-        self._file = h5py.File(path, "w", libver=("v108", "v108"), rdcc_nbytes=0)
+        access = h5py.h5p.create(h5py.h5p.FILE_ACCESS)
+        access.set_libver_bounds(h5py.h5f.LIBVER_V18, h5py.h5f.LIBVER_V18)
+        # What these two buffers hold is written by a destructor, which only prints a failure.
+        access.set_cache(0, 1, 0, 1.0)
+        access.set_sieve_buf_size(0)
+        self._file = h5py.File(h5py.h5f.create(os.fsencode(path), h5py.h5f.ACC_EXCL, fapl=access))
         self._file.attrs.update(attributes)
 
     def create(self, name: str, bounds: Box, dtype: np.dtype[Any], tile: tuple[int, ...], fill: Any,
@@ -57,9 +64,13 @@ class _Zarr:
     def __init__(self, path: Path, attributes: dict[str, Any]):
         import zarr
         self._options: dict[str, Any] = {"store": str(path)}
+        # With no fill value, a chunk that is left out is undefined.
+        whole: dict[str, Any] = {"write_empty_chunks": True}
         if not zarr.__version__.startswith("2."):
+            whole = {"config": whole}
             self._options["zarr_format"] = 2  # Every reader knows it, and the third has no standard records.
-        self._create = zarr.create
+        self._create = partial(zarr.create, **whole)
+        self._open = zarr.open_array
         self._axes = AxisNames()
         zarr.open_group(mode="w", **self._options).attrs.update(attributes)
 
@@ -67,10 +78,17 @@ class _Zarr:
                **attributes: Any) -> Any:
         array = self._create(bounds.count, chunks=tile, dtype=_unpadded(dtype), fill_value=fill, path=name,
                              **self._options)
-        if array.dtype != _unpadded(dtype):  # Zarr 3 turns a field that is an array into bytes.
+        if dtype.names and not self._reads_as(name, _unpadded(dtype)):
             raise Invalid(f"this zarr cannot hold the records of {name!r}; export them as HDF5")
         array.attrs.update(attributes, _ARRAY_DIMENSIONS=self._axes.of(bounds))
         return array
+
+    def _reads_as(self, name: str, dtype: np.dtype[Any]) -> bool:
+        """Zarr 3 turns a field that is an array into bytes, and cannot open nested records."""
+        try:
+            return bool(self._open(path=name, mode="r", **self._options).dtype == dtype)
+        except (ValueError, TypeError):
+            return False
 
     def close(self) -> None:
         pass
@@ -108,17 +126,22 @@ def _write_array(output: _Output, path: str, array: Array) -> None:
     dense = fill_all(boxes, bounds)
     largest = max((box.count for box in boxes), key=prod)
     cells = _CHUNK_BYTES // array.dtype.itemsize
-    if not dense:  # A chunk takes its whole room even if it is mostly a gap.
+    # xarray takes Zarr's fill value for the mark of a missing cell, which 0 is not.
+    writes_gaps = not dense and isinstance(output, _Zarr) and array.dtype.kind not in "fc"
+    gap_cells = prod(bounds.count) - sum(prod(box.count) for box in boxes)
+    if writes_gaps and gap_cells * array.dtype.itemsize > _MOST_GAP_BYTES:
+        raise Invalid(f"Zarr would need {gap_cells} zeros for the gaps of {array.name!r}; export it as HDF5")
+    if not dense and not writes_gaps:  # A chunk takes its whole room even if it is mostly a gap.
         cells = min(cells, max(prod(largest), 4096))
     tile = tile_shape(largest, bounds.count, array.order, cells)
     fill = None if dense else np.array(array._blank, array.dtype)[()]
-    target = output.create(path, bounds, array.dtype, tile, fill, start=bounds.start)
+    target = output.create(path, bounds, array.dtype, tile, None if writes_gaps else fill, start=bounds.start)
     if not dense:
         table = np.array([(box.start, box.count) for box in boxes])
         whole = Box((0, 0, 0), table.shape)
         output.create(f"boxes/{path}", whole, table.dtype, table.shape, None)[...] = table
 
-    tiles = _tiles(boxes, bounds, tile)
+    tiles = _tiles([bounds] if writes_gaps else boxes, bounds, tile)
     at_once = min(_BATCH_BYTES // (prod(tile) * array.dtype.itemsize), _MOST_IN_BATCH)
 
     def read() -> list[tuple[Box, Region]]:

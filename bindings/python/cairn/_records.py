@@ -1,7 +1,6 @@
 """The fields of a structured array, as the JSON that a block's layout keeps. See docs/formats/index.md."""
 
 import json
-from functools import lru_cache
 from typing import Any
 
 import numpy as np
@@ -29,14 +28,12 @@ def _from_json(form: Any) -> Any:
     return np.dtype(form)
 
 
-@lru_cache
 def _text_of(dtype: np.dtype[Any]) -> str:
     if dtype.hasobject or dtype.itemsize == 0:
         raise Invalid(f"records of the format {dtype} are empty, or hold Python objects")
     return json.dumps(_to_json(dtype), separators=(",", ":"))
 
 
-@lru_cache
 def _parse(fields: str) -> np.dtype[Any]:
     try:
         dtype: np.dtype[Any] = _from_json(json.loads(fields))
@@ -51,5 +48,5 @@ def describe(records: Any) -> str:
 
 
 def dtype_of(kind: int | str) -> np.dtype[Any]:
-    """From the number of a cairn::Type, or from fields."""
+    """From the number of a cairn::Type, or from fields. Each result is new, as its names can be changed."""
     return DTYPES[kind] if isinstance(kind, int) else _parse(kind)

@@ -15,7 +15,7 @@ from ._convert import check_storable
 from ._device import DeviceArray, any_on_device, locate
 from ._errors import Error, Invalid
 from ._family import Family
-from ._unawaited import WATCHER_NAME, guard_ways_out
+from ._unawaited import start_watcher
 from ._values import Box, Key, Name, Values, WriteStats
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | Values
@@ -50,11 +50,8 @@ class Commit:
         self._outcome: WriteStats | Exception | None = None
         self._seen = threading.Lock()  # Is taken once, by the first to hear the outcome.
         self._ended = threading.Event()
-        guard_ways_out()
-        # The exit joins it, but only after it has aborted the open transactions that the commit may wait for.
-        thread = threading.Thread(target=self._watch, args=(native,), name=WATCHER_NAME, daemon=True)
-        thread.start()
-        family.adopt_commit(thread)
+        if thread := start_watcher(partial(self._watch, native)):
+            family.adopt_commit(thread)
 
     def _watch(self, native: _native.Transaction) -> None:
         try:

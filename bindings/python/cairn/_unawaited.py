@@ -1,23 +1,32 @@
 """Lets background commits end before the process does, on each way out that Python has."""
 
 import atexit
+import contextlib
 import functools
 import os
+import sys
 import threading
 from collections.abc import Callable
+from types import ModuleType
 from typing import Any
 
 from . import _native
 
-WATCHER_NAME = "cairn-commit"
+_WATCHER_NAME = "cairn-commit"
+_exited = threading.Event()
+
+
+def _finish_commits() -> None:
+    while watchers := [thread for thread in threading.enumerate() if thread.name == _WATCHER_NAME
+                       and thread.is_alive() and thread is not threading.current_thread()]:
+        _native.abort_what_commits_wait_for()
+        watchers[0].join()
 
 
 @atexit.register
-def _finish_commits() -> None:
-    while watchers := [thread for thread in threading.enumerate() if thread.name == WATCHER_NAME
-                       and thread.is_alive() and thread is not threading.current_thread()]:
-        _native.abort_open_transactions()
-        watchers[0].join()
+def _at_exit() -> None:
+    _finish_commits()
+    _exited.set()
 
 
 def _guarded_exit(end: Callable[[int], Any]) -> Callable[[int], Any]:
@@ -46,8 +55,30 @@ def _guarded_exec(replace: Callable[..., Any]) -> Callable[..., Any]:
     return guarded
 
 
-@functools.cache
-def guard_ways_out() -> None:
-    """These skip all exit handlers. The other functions of the family os.exec* call the last two."""
-    for name, guard in ("_exit", _guarded_exit), ("execv", _guarded_exec), ("execve", _guarded_exec):
-        setattr(os, name, guard(getattr(os, name)))
+def _guard(name: str, guard: Callable[[Any], Any]) -> None:
+    """Replaces that function of os, also where `from os import` has already bound it."""
+    plain = getattr(os, name)
+    guarded = guard(plain)
+    for module in list(sys.modules.values()):
+        # This does not wake a module that is loaded lazily.
+        names = object.__getattribute__(module, "__dict__") if issubclass(type(module), ModuleType) else {}
+        if names.get(name) is plain:
+            names[name] = guarded
+
+
+# These skip all exit handlers. The other functions of the family os.exec* call the last two.
+_guard("_exit", _guarded_exit)
+_guard("execv", _guarded_exec)
+_guard("execve", _guarded_exec)
+
+
+def start_watcher(watch: Callable[[], None]) -> threading.Thread | None:
+    """Runs it in a thread that the process waits for. Once that is too late, it runs it at once."""
+    if not _exited.is_set():
+        # As a daemon, it is joined only after the open transactions that it may wait for are aborted.
+        thread = threading.Thread(target=watch, name=_WATCHER_NAME, daemon=True)
+        with contextlib.suppress(RuntimeError):  # Python 3.12 starts none in an exit handler.
+            thread.start()
+            return thread
+    watch()
+    return None

@@ -6,6 +6,7 @@ from operator import index
 from typing import Any, Literal, TypeAlias, TypeVar
 
 import numpy as np
+from numpy.ma import MaskedArray
 from numpy.typing import NDArray
 
 from ._errors import Invalid
@@ -20,6 +21,11 @@ DTYPES = tuple(map(np.dtype, "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 u1 u1 u1 u1 u1 f2
 """In the order of cairn::Type, some of which are held as bytes."""
 
 
+def check_unmasked(out: Values) -> None:
+    if isinstance(out, MaskedArray) and np.count_nonzero(out.mask):
+        raise Invalid("out has masked cells, which would hide what is read; give its .data")
+
+
 def check_out(out: Values, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Values:
     if not isinstance(out, np.ndarray):
         raise TypeError(f"out must be a NumPy array, not {type(out).__name__}")
@@ -27,6 +33,7 @@ def check_out(out: Values, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Valu
         raise Invalid(f"out is {out.dtype} of shape {out.shape}, but must be {dtype} of shape {shape}")
     if not out.flags.writeable:
         raise Invalid("out is read-only")
+    check_unmasked(out)
     return out
 
 

@@ -9,11 +9,12 @@ import numpy as np
 from . import _native
 from ._array import Array
 from ._block import Block
-from ._device import DeviceArray, any_on_device, by_device, locate
+from ._device import DeviceArray, any_on_device, by_device
 from ._errors import Invalid, NotFound
 from ._family import Family
 from ._file import RawFile
 from ._origin import VersionOrigin
+from ._outs import fill
 from ._records import dtype_of
 from ._queue import GetQueue
 from ._values import ArrayInfo, Key, Name, Values, array_info, version_info
@@ -60,8 +61,7 @@ class Version:
         """A whole block, with its type and shape. `out` must have the same, and may have any strides."""
         if out is None:
             out = self._place_for(key, *self._native.stat((key,)))
-        memory, device = locate(out)
-        self._native.read_blocks(((key, memory),), device)
+        self._fill((key,), (out,))
         return out
 
     def get_many(self, keys: Iterable[Key] | Mapping[Key, Values]) -> dict[Key, Values]:
@@ -87,8 +87,14 @@ class Version:
     def read_into(self,
                   reads: Iterable[tuple[Name, int, Values | bytearray | memoryview | DeviceArray]]) -> None:
         """For each (key, offset, buffer), fills the contiguous buffer with raw bytes. All go at once."""
-        for device, group in by_device(reads).items():
-            self._native.read_into(group, device)
+        given = list(reads)
+
+        def read(places: list[Any]) -> None:
+            placed = ((key, offset, place) for (key, offset, _), place in zip(given, places))
+            for device, group in by_device(placed).items():
+                self._native.read_into(group, device)
+
+        fill([out for _, _, out in given], read)
 
     def stream(self, key: Name, offset: int = 0, size: int | None = None, *,
                chunk_bytes: int = 16 << 20) -> Iterator[bytes]:
@@ -127,11 +133,14 @@ class Version:
         return arrays
 
     def _fill(self, keys: Sequence[Name], outs: Sequence[Any]) -> None:
-        if any_on_device(outs):
-            for device, reads in by_device(zip(keys, outs)).items():
-                self._native.read_blocks(reads, device)
-        else:
-            self._native.read_blocks(zip(keys, outs), None)
+        def read(places: list[Any]) -> None:
+            if any_on_device(places):
+                for device, reads in by_device(zip(keys, places)).items():
+                    self._native.read_blocks(reads, device)
+            else:
+                self._native.read_blocks(zip(keys, places), None)
+
+        fill(outs, read)
 
     def _places_for(self, keys: Sequence[Name]) -> list[Values]:
         return list(map(self._place_for, keys, self._native.stat(keys)))

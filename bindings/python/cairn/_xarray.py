@@ -1,6 +1,7 @@
 """`xarray.open_dataset(RUN, engine="cairn")`. Only xarray imports this. See docs/guides/analysis.md."""
 
 import os
+import uuid
 import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
@@ -54,6 +55,25 @@ def _line_of(run: Run) -> list[VersionInfo]:
     return [by_step[step] for step in sorted(by_step)] or line
 
 
+def _places(part: Any, count: int) -> Any:
+    places = np.atleast_1d(part)
+    if (outside := (places < -count) | (places >= count)).any():
+        raise IndexError(f"index {places[outside][0]} is outside an axis of {count}")
+    return places % count
+
+
+class _Variable(xarray.Variable):  # type: ignore[misc]
+    """Gives each opening its own keys in dask. xarray tells openings apart only by a file's time."""
+
+    __slots__ = ()
+
+    def chunk(self, *args: Any, **keywords: Any) -> Any:
+        for options in keywords, keywords.get("from_array_kwargs") or {}:
+            if str(options.get("name")).startswith("open_dataset-"):
+                options["name"] += uuid.uuid4().hex
+        return self.to_base_variable().chunk(*args, **keywords)
+
+
 @dataclass(repr=False, eq=False)
 class _Steps(BackendArray):  # type: ignore[misc]
     """One array in all steps. A step that lacks it has no version here."""
@@ -76,7 +96,7 @@ class _Steps(BackendArray):  # type: ignore[misc]
 
     def _read(self, key: tuple[Any, ...]) -> Values:
         steps, *axes = (range(first, first + count)[part] if isinstance(part, slice)
-                        else (np.atleast_1d(part) % count + first).tolist()
+                        else (_places(part, count) + first).tolist()
                         for part, first, count in zip(key, (0, *self.bounds.start), self.shape))
         # Each step lies in the order of the boxes, which spares turning them.
         turn = slice(None, None, 1 if self.order == "C" else -1)
@@ -176,11 +196,12 @@ def _variable(name: str, found: dict[VersionOrigin, ArrayInfo], line: list[Versi
 
 
 def _labels(line: list[VersionInfo]) -> dict[str, Any]:
-    labels: dict[str, Any] = {"version": ("step", np.array([info.version for info in line], np.uint64))}
+    ids = np.array([info.version for info in line], np.uint64)
+    labels: dict[str, Any] = {"version": _Variable("step", ids)}
     if line[0].step is not None:
         labels["step"] = [info.step for info in line]
     if any(info.time is not None for info in line):
-        labels["time"] = ("step", np.array([info.time for info in line], float))
+        labels["time"] = _Variable("step", np.array([info.time for info in line], float))
     return labels
 
 
@@ -227,11 +248,13 @@ class Backend(BackendEntrypoint):  # type: ignore[misc]
                     raise Invalid(f"the dimension {dim!r} is {span} in {name!r}, but {spans[dim]} elsewhere; "
                                   "give dims for each array by its name")
             names.insert(0, "step")
-            variables[name] = xarray.Variable(names, indexing.LazilyIndexedArray(steps),
-                                              encoding={"preferred_chunks": dict(zip(names, chunks))})
+            variables[name] = _Variable(names, indexing.LazilyIndexedArray(steps),
+                                        encoding={"preferred_chunks": dict(zip(names, chunks))})
         coords = {dim: pandas.RangeIndex(span) for dim, span in spans.items()
                   if span.start != 0 or len(span) <= _MOST_LABELS} | _labels(line)
         if taken := coords.keys() & variables.keys() - {"time", "version"}:
             raise Invalid(f"the array {min(taken)!r} has a dimension's name; name it in drop_variables")
         coords = {f"cairn_{name}" if name in variables else name: values for name, values in coords.items()}
-        return xarray.Dataset(variables, coords, line[-1].attributes)
+        # Given as coordinates, these would lose their class.
+        labels = {name: coords.pop(name) for name in list(coords) if isinstance(coords[name], _Variable)}
+        return xarray.Dataset(variables | labels, coords, line[-1].attributes).set_coords(list(labels))

@@ -39,7 +39,12 @@ void translate(std::exception_ptr thrown) {
 }
 
 void prepare_calls() {
-  error_classes = py::object(py::module_::import("cairn._errors").attr("BY_CODE")).release().ptr();
+  const auto held = [](const char* module, const char* name) {
+    return py::object(py::module_::import(module).attr(name)).release();
+  };
+  error_classes = held("cairn._errors", "BY_CODE").ptr();
+  helpers = {held("cairn._convert", "check_storable"), held("cairn._convert", "exact_array"),
+             held("cairn._records", "describe")};
   py::register_local_exception_translator(translate);
 }
 

@@ -11,8 +11,14 @@ namespace cairn::python {
 
 namespace py = pybind11;
 
-/// Maps the library's exceptions to those of cairn._errors.
+/// Maps the library's exceptions to those of cairn._errors, and finds the helpers.
 void prepare_calls();
+
+/// Functions of the package. They are held for good, as nothing can be imported while the interpreter ends.
+struct Helpers {
+  py::handle check_storable, exact_array, describe_records;
+};
+inline Helpers helpers;
 
 /// Gives up the GIL for its lifetime. A thread that comes back while the interpreter is exiting sleeps for
 /// good, as Python would otherwise unwind it through frames that need the GIL.

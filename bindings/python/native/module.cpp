@@ -18,7 +18,8 @@ PYBIND11_MODULE(_native, module) {
   module.def("count_unawaited_failure", &cairn::client::count_unawaited_failure);
   module.def("tell_unawaited_failures", &cairn::client::tell_unawaited_failures);
   module.def("tell_unsaved_commits", &cairn::client::tell_unsaved_commits);
-  module.def("abort_open_transactions", &cairn::client::abort_open_transactions, py::call_guard<Unlocked>());
+  module.def("abort_what_commits_wait_for", &cairn::client::abort_what_commits_wait_for,
+             py::call_guard<Unlocked>());
   define_array(module);
   define_version(module);
   define_transaction(module);

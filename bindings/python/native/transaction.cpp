@@ -15,9 +15,9 @@ py::object as_buffer(py::handle values) {
   // These two are the usual ones, and their buffers say all that there is to them.
   const bool plain =
       PyBytes_Check(values.ptr()) || std::strcmp(Py_TYPE(values.ptr())->tp_name, "numpy.ndarray") == 0;
-  if (!plain) py::module_::import("cairn._convert").attr("check_storable")(values);
+  if (!plain) helpers.check_storable(values);
   if (PyObject_CheckBuffer(values.ptr()) != 0) return py::reinterpret_borrow<py::object>(values);
-  return py::module_::import("cairn._convert").attr("exact_array")(values);
+  return helpers.exact_array(values);
 }
 
 void put_copy(Transaction& tx, const std::string& key, const View& view, const Layout& layout) {

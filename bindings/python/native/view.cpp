@@ -64,7 +64,7 @@ bool View::hides_records() const { return std::string_view(buffer_.format) == "B
 
 std::string View::fields() const {
   if (!holds_records()) return {};
-  return py::module_::import("cairn._records").attr("describe")(py::handle(buffer_.obj)).cast<std::string>();
+  return helpers.describe_records(py::handle(buffer_.obj)).cast<std::string>();
 }
 
 std::pair<Point, Target> View::block() const {

@@ -50,6 +50,9 @@ class ArrayHistory {
     const unsigned at_once = std::clamp<std::size_t>(
         records_.size(), 1, std::clamp(affordable, least_versions_at_once, most_versions_at_once));
     std::vector<std::uint8_t> pruned(records_.size());
+    std::atomic<const commit::Record*> with_complex = nullptr;
+    std::atomic<const commit::Record*> with_pairs = nullptr;
+    std::atomic<bool> misses_a_form = false;
     std::atomic<bool> found = false;
     std::atomic<std::size_t> other_dimensions = 0;
     ParallelFor(at_once).for_each(records_.size(), [&](std::size_t place, unsigned) {
@@ -57,8 +60,16 @@ class ArrayHistory {
         const auto array = client::ArrayReader::open(
             std::make_shared<client::VersionReader>(context_, records_[place], false), array_);
         if (!array) return;
-        if (!fits(array->info())) {
-          other_dimensions = array->info().bounds.count.size();
+        const ArrayInfo& info = array->info();
+        const bool of_pairs = (info.type == Type::f32 || info.type == Type::f64) &&
+                              info.bounds.start[0] == 0 && info.bounds.count[0] == 2;
+        if (of_pairs) with_pairs = &records_[place];
+        if (is_complex(info.type)) with_complex = &records_[place];
+        if (!fits(info)) {
+          const std::size_t own = info.bounds.count.size();
+          if (of_pairs ? own == dimensions + 1 : is_complex(info.type) && own + 1 == dimensions)
+            misses_a_form = true;
+          other_dimensions = own;
           return;
         }
         found = true;
@@ -70,6 +81,11 @@ class ArrayHistory {
     std::vector<std::size_t> kept;
     for (std::size_t place = 0; place < pruned.size(); ++place) {
       if (pruned[place] == 0) kept.push_back(place);
+    }
+    if (misses_a_form && with_complex != nullptr && with_pairs != nullptr) {
+      fail(Errc::invalid,
+           "the array {} has complex cells in version {}, but pairs of reals in version {}; read them apart",
+           quote(array_), with_complex.load()->version, with_pairs.load()->version);
     }
     // An array may come and go, or change its dimensions. A name or a cell that fits no version is a mistake.
     if (!found && other_dimensions != 0) {

@@ -2,6 +2,7 @@
 #include <mutex>
 #include <set>
 
+#include "base/fork.hpp"
 #include "client/c/handles.hpp"
 #include "client/launch/communicators.hpp"
 #include "client/launch/launcher.hpp"
@@ -12,11 +13,13 @@ namespace {
 using Token = std::array<char, 40>;
 
 const char* keep_for_good(const Token& token) {
-  // Never destroyed, as a program may write its last version from an exit handler.
-  static auto* const tokens = new std::set<Token>;
-  static std::mutex mutex;
-  const std::lock_guard lock(mutex);
-  return tokens->insert(token).first->data();
+  struct Tokens {
+    std::mutex mutex;
+    std::set<Token> all;
+  };
+  auto& tokens = per_process<Tokens>();
+  const std::lock_guard lock(tokens.mutex);
+  return tokens.all.insert(token).first->data();
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ struct StagedPart {
   std::uint64_t offset;  ///< In the request's bytes.
   SpreadCells cells;
   ByteSpan host;
+  std::vector<format::Region> filled{cells.region};
 };
 
 /// Has `fill` read the parts of as many `targets` as the stage holds, and sends them on, until all are done.
@@ -26,8 +27,10 @@ void pass_through_host(const DeviceCopy& copy, const std::vector<SpreadCells>& t
   ByteSpan unused = stage.span();
   const auto flush = [&] {
     fill(parts);
-    for (const StagedPart& part : parts)
-      part.cells.transfer(copy, Direction::to_device, part.cells.region, part.host);
+    for (const StagedPart& part : parts) {
+      for (const format::Region& tile : part.filled)
+        part.cells.transfer(copy, Direction::to_device, tile, part.host);
+    }
     parts.clear();
     unused = stage.span();
   };
@@ -108,7 +111,7 @@ std::vector<std::vector<Box>> read_to_device(const Array& plain, const DeviceCop
   targets.reserve(requests.size());
   for (const auto& [region, into] : requests) targets.push_back(SpreadCells::of_box(region, as_source(into)));
   std::vector<std::vector<Box>> gaps(requests.size());
-  pass_through_host(copy, targets, [&](const std::vector<StagedPart>& parts) {
+  pass_through_host(copy, targets, [&](std::vector<StagedPart>& parts) {
     std::vector<RegionRequest> reads;
     reads.reserve(parts.size());
     for (const StagedPart& part : parts) {
@@ -119,10 +122,13 @@ std::vector<std::vector<Box>> read_to_device(const Array& plain, const DeviceCop
     }
     const auto uncovered = plain.read_many_with_gaps(reads);
     for (std::size_t i = 0; i < parts.size(); ++i) {
-      for (const Box& gap : uncovered[i]) {
-        parts[i].cells.transfer(copy, Direction::to_host, format::region_of(gap), parts[i].host);
-        gaps[parts[i].request].push_back(gap);
-      }
+      if (uncovered[i].empty()) continue;
+      StagedPart& part = parts[i];
+      std::ranges::copy(uncovered[i], std::back_inserter(gaps[part.request]));
+      part.filled.clear();
+      plain.boxes(reads[i].region, [&](const Box& box) {
+        part.filled.push_back(intersection(format::region_of(box), part.cells.region));
+      });
     }
   });
   return gaps;

@@ -1,7 +1,6 @@
 #include "client/cells/spread_cells.hpp"
 
 #include <algorithm>
-#include <mutex>
 
 #include "base/interrupt.hpp"
 
@@ -13,8 +12,17 @@ constexpr std::int64_t device_window_bytes = 2 * MiB;
 // A further copy costs about as much as this many bytes.
 constexpr std::int64_t widest_copied_gap = 64 * KiB;
 
-// What one thread writes back between its cells may be another's cells.
-std::recursive_mutex device_writes;
+/// Whether no other byte lies between the tile's cells.
+bool is_solid(const SpreadCells& cells, const format::Region& tile) {
+  const auto step = [&](std::size_t axis) { return std::abs(cells.strides[axis]); };
+  for (std::size_t axis = 0; axis < tile.dimensions; ++axis) {
+    auto within = static_cast<std::int64_t>(cells.cell_bytes);
+    for (std::size_t inner = 0; inner < tile.dimensions; ++inner)
+      within += step(inner) < step(axis) ? (tile.count(inner) - 1) * step(inner) : 0;
+    if (tile.count(axis) > 1 && step(axis) > within) return false;
+  }
+  return true;
+}
 
 std::byte* place_on_device(const SpreadCells& cells, const format::Region& tile) {
   std::byte* place = cells.data;
@@ -70,12 +78,10 @@ void SpreadCells::transfer(const DeviceCopy& copy, Direction direction, const fo
                            ByteSpan host) const {
   if (tile.empty()) return;
   check_interrupt();
-  std::unique_lock turn(device_writes, std::defer_lock);
   std::byte* const place = place_on_device(*this, tile);
   if (const CellMap map(region, order, cell_bytes, tile, place, strides); map.dense()) {
     const ByteSpan same = host.subspan(map.begin(), map.end() - map.begin());
     if (direction == Direction::to_host) return copy(same.data(), place, same.size(), direction);
-    turn.lock();
     return copy(place, same.data(), same.size(), direction);
   }
 
@@ -90,7 +96,10 @@ void SpreadCells::transfer(const DeviceCopy& copy, Direction direction, const fo
     if (reach != 0 && std::abs(strides[axis]) >= step) step = std::abs(strides[outer = axis]);
   }
   const std::int64_t inner = span - (tile.count(outer) - 1) * step;
-  if (const bool sparse = step - inner > widest_copied_gap; sparse || span > device_window_bytes) {
+  // What lies between the cells is never written, not even back: a kernel may be changing it.
+  const bool sparse =
+      direction == Direction::to_device ? !is_solid(*this, tile) : step - inner > widest_copied_gap;
+  if (sparse || span > device_window_bytes) {
     const std::int64_t thickness =
         sparse ? 1 : 1 + std::max<std::int64_t>(device_window_bytes - inner, 0) / step;
     return for_each_slab(tile, outer, thickness,
@@ -99,9 +108,10 @@ void SpreadCells::transfer(const DeviceCopy& copy, Direction direction, const fo
 
   const Buffer window = Buffer::allocate(span);
   const CellMap map(region, order, cell_bytes, tile, window.data() + before, strides);
-  if (direction == Direction::to_device) turn.lock();
-  copy(window.data(), place - before, window.size(), Direction::to_host);
-  if (direction == Direction::to_host) return map.gather(0, host);
+  if (direction == Direction::to_host) {
+    copy(window.data(), place - before, window.size(), direction);
+    return map.gather(0, host);
+  }
   map.scatter(0, host);
   copy(place - before, window.data(), window.size(), direction);
 }

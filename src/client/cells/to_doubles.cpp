@@ -1,17 +1,15 @@
 #include "client/cells/to_doubles.hpp"
 
-#include <cfenv>
 #include <cstring>
 
+#include "base/floating_point.hpp"
 #include "format/array/cell_type.hpp"
 
 namespace cairn::client {
 
 // The host may trap a signalling NaN or flush tiny values to zero, so its modes are set aside.
 void to_doubles(Type type, const void* cells, std::span<double> out) {
-  std::fenv_t hosts;
-  std::fegetenv(&hosts);
-  std::fesetenv(FE_DFL_ENV);
+  const FloatingPointModes plain;
   format::with_cell_type(type, [&](auto value) {
     const auto* cell = static_cast<const std::byte*>(cells);
     for (volatile double& wide : out) {
@@ -20,7 +18,6 @@ void to_doubles(Type type, const void* cells, std::span<double> out) {
       cell += size_of(type);
     }
   });
-  std::fesetenv(&hosts);
 }
 
 }  // namespace cairn::client

@@ -9,9 +9,8 @@ namespace cairn::client {
 void finish_commits_at_exit(std::weak_ptr<Context> context);
 /// Has the exit call Writer::suspend_loans before all the handlers and destructors that it has so far.
 void suspend_loans_at_exit();
-/// For a process that ends. Asks for the abort of each transaction that has not begun its commit, as a later
-/// version would wait for it.
-void abort_open_transactions();
+/// For a process that ends. Asks for the abort of each open transaction that holds up one of its commits.
+void abort_what_commits_wait_for();
 
 /// Counts a commit that has not succeeded, and whose outcome nobody has asked for; -1 takes that back.
 void count_unsettled_commit(int change);

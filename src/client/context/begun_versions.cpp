@@ -1,6 +1,5 @@
 #include "client/context/begun_versions.hpp"
 
-#include <atomic>
 #include <mutex>
 
 #include "base/fork.hpp"
@@ -15,24 +14,14 @@ struct Rank {
 };
 
 struct Table {
-  OwningProcess owner;
   std::mutex mutex;
   /// By cluster, run, job, rank and rank count.
   std::map<std::tuple<std::string, std::string, std::string, std::uint32_t, std::uint32_t>, Rank> ranks;
 };
 
-/// Never destroyed, and a child leaves its parent's alone, whose lock may be held.
-Table& table() {
-  static constinit std::atomic<Table*> current = nullptr;
-  Table* known = current;
-  if (known != nullptr && known->owner.is_current()) return *known;
-  auto fresh = std::make_unique<Table>();
-  return current.compare_exchange_strong(known, fresh.get()) ? *fresh.release() : *known;
-}
-
 template <class Use>
 auto with_rank(const std::string& cluster, const std::string& run, const Participant& me, const Use& use) {
-  Table& all = table();
+  auto& all = per_process<Table>();
   const std::lock_guard lock(all.mutex);
   return use(all.ranks[{cluster, run, me.job, me.rank, me.ranks}]);
 }

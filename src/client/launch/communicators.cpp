@@ -3,6 +3,7 @@
 #include <atomic>
 
 #include "base/ids.hpp"
+#include "base/openssl_use.hpp"
 
 namespace cairn::client {
 namespace {
@@ -28,6 +29,7 @@ void add_place(std::atomic<const Place*>& list, Place place) {
 }  // namespace
 
 std::uint64_t own_root() {
+  const OpenSslUse no_fork;
   static const std::uint64_t root = random_u64();
   return root;
 }
@@ -50,6 +52,7 @@ std::string propose_token(const std::string& token) {
 
 std::string token_to_offer() {
   if (std::string first = first_token(); !first.empty()) return first;
+  const OpenSslUse no_fork;
   static const auto* const random = new std::string("mpi-" + random_token(12));
   const Place* last = proposed;
   return last != nullptr ? last->job : *random;

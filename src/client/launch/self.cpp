@@ -6,6 +6,8 @@
 #include <array>
 #include <climits>
 
+#include "base/fork.hpp"
+#include "base/openssl_use.hpp"
 #include "client/launch/launcher.hpp"
 
 namespace cairn::client {
@@ -17,15 +19,19 @@ std::string own_host() {
 }
 
 std::string own_user() {
-  // It may take a request to a directory server. It is never freed, as exit handlers may save.
-  static const std::string* const name = [] {
-    passwd entry{};
-    passwd* found = nullptr;
-    std::vector<char> texts(16'384);
-    getpwuid_r(getuid(), &entry, texts.data(), texts.size(), &found);
-    return new std::string(found != nullptr ? found->pw_name : std::to_string(getuid()));
-  }();
-  return *name;
+  // It may take a request to a directory server.
+  struct User {
+    User() {
+      const OpenSslUse no_fork;  // A child would inherit the C library's locks.
+      passwd entry{};
+      passwd* found = nullptr;
+      std::vector<char> texts(16'384);
+      getpwuid_r(getuid(), &entry, texts.data(), texts.size(), &found);
+      name = found != nullptr ? found->pw_name : std::to_string(getuid());
+    }
+    std::string name;
+  };
+  return per_process<User>().name;
 }
 
 commit::Actor own_actor() { return {"", own_user(), own_host(), batch_job()}; }

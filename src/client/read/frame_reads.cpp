@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/floating_point.hpp"
 #include "base/recent_bytes.hpp"
 #include "format/frame.hpp"
 #include "format/pack_numbers.hpp"
@@ -90,14 +91,18 @@ bool FrameReads::fill() {
     return raw != nullptr;
   });
   if (!std::ranges::is_sorted(wants_, {}, &Want::place)) std::ranges::sort(wants_, {}, &Want::place);
+  const FloatingPointModes plain;
   run();
   return asked_;
 }
 
 void FrameReads::pour(const Sink& sink) {
-  sink_ = &sink;
+  const FloatingPointModes plain;
+  const Sink hosts = plain.for_host(sink);
+  sink_ = &hosts;
   plan_gathering();
   run();
+  sink_ = nullptr;
 }
 
 void FrameReads::plan_gathering() {

@@ -121,7 +121,9 @@ std::uint64_t VersionReader::plan(const BlockRequest& request, const format::Blo
   if (into.strides.empty()) return plan(ReadRequest{key, offset, into.data.get(), wanted}, entry, reads);
 
   // The frames of a block of bytes hold whole rows, so they may end inside one of the caller's elements.
-  const bool bytewise = format::plan_frames(entry.layout).frame_bytes % cairn::size_of(into.type) != 0;
+  // And a wide frame may hold an odd count of reals.
+  const bool bytewise = (is_complex(into.type) && parts_of(into.type) == entry.layout.type) ||
+                        format::plan_frames(entry.layout).frame_bytes % cairn::size_of(into.type) != 0;
   const CellMap& cells = reads.keep(bytewise ? whole_as_bytes(shape, into) : whole_in_c_order(shape, into));
   for_each_extent(
       key, entry, offset, wanted,

@@ -32,8 +32,8 @@ struct Verifier {
     if (copy.ok() || shards.good >= segment.placement.data_shards()) return;
 
     SegmentReader reader(context.session, context.patience());
-    const auto read =
-        attempt([&] { return reader.read({segment, 0, segment.length}, {Priority::background}); });
+    const auto read = attempt(
+        [&] { format::check_decoding(reader.read({segment, 0, segment.length}, {Priority::background})); });
     if (read.code() == Errc::unavailable) raise(read.failure());
     if (!read.ok()) ++report.unreadable_segments;
   }
@@ -46,10 +46,12 @@ VerifyReport verify_bare(Context& context, const commit::Record& record) {
         [&,
          read =
              context.session.archive->start({segment, 0, segment.length}, context.options.timeout).share()] {
-          const Errc code = await(read).code();
+          const Result<Buffer>& frames = await(read);
+          const auto checked = attempt([&] { format::check_decoding(Result(frames).value()); });
+          const Errc code = checked.code();
           ++report.segments;
           if (code == Errc::ok) return;
-          if (!surely_gone(code)) raise(read.get().failure());
+          if (!surely_gone(code)) raise(checked.failure());
           ++report.bad_archive_segments;
           ++report.unreadable_segments;
         };

@@ -22,7 +22,8 @@ void for_segments(Context& context, const commit::Record& record,
 }
 
 void check_not_pruned(Context& context, const commit::Record& record) {
-  context.ask(commit::query::Open{record.run, record.version});
+  if (context.ask(commit::query::Open{record.run, record.version}).records.at(0).txn != record.txn)
+    fail(Errc::not_found, "{} has been deleted meanwhile, and its ID used again", commit::name_of(record));
 }
 
 }  // namespace cairn::client

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <climits>
 
 #include "base/limits.hpp"
 #include "base/result.hpp"
@@ -116,6 +117,19 @@ bool is_reserved(std::string_view key) {
 }
 
 bool can_be_key(std::string_view path) { return path.size() <= limits::key_bytes && !is_reserved(path); }
+
+std::string_view flaw_as_path(std::string_view key) {
+  if (key.starts_with('/')) return "it starts with a slash";
+  if (key.starts_with(staging_prefix)) return "that name marks an unfinished restore";
+  if (key.find('\0') != std::string_view::npos) return "it has a zero byte";
+  for (std::size_t start = 0, end = 0; start <= key.size(); start = end + 1) {
+    end = std::min(key.find('/', start), key.size());
+    const std::string_view name = key.substr(start, end - start);
+    if (name.empty() || name == "." || name == "..") return "a name in it is empty, . or ..";
+    if (name.size() > NAME_MAX) return "a name in it has over 255 bytes";
+  }
+  return {};
+}
 
 std::string folder_of_rank(std::uint32_t rank) { return fmt::format("{}{}", rank_prefix, rank); }
 

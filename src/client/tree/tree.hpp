@@ -123,6 +123,8 @@ std::string log_key(std::uint32_t rank, std::uint64_t block);
 bool is_reserved(std::string_view key);
 inline bool is_log(std::string_view key) { return key > log_prefix && key < after_logs; }
 bool can_be_key(std::string_view path);
+/// Why no restore could write a file of that path. Empty if one could.
+std::string_view flaw_as_path(std::string_view key);
 
 /// Where a rank's own folder is in the tree.
 std::string folder_of_rank(std::uint32_t rank);

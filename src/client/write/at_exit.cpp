@@ -41,7 +41,7 @@ void for_open_writers(const std::function<void(Writer&)>& visit) {
 // In every Store, what is to be aborted is told so before anything is waited for.
 void finish_all_commits() {
   for_open_writers(&Writer::end_loans);
-  if (unsettled_commits > 0) abort_open_transactions();
+  if (unsettled_commits > 0) abort_what_commits_wait_for();
   for (const auto& context : open_contexts()) context->finish_commits();
 }
 
@@ -85,9 +85,16 @@ void suspend_loans_at_exit() {
   std::atexit([] { for_open_writers(&Writer::suspend_loans); });
 }
 
-void abort_open_transactions() {
-  for_open_writers([](Writer& writer) {
-    if (!writer.committing()) writer.request_abort("a rank's program ended without committing");
+void abort_what_commits_wait_for() {
+  std::map<std::string, VersionId> highest;
+  for_open_writers([&](Writer& writer) {
+    if (writer.committing())
+      highest[writer.run_name()] = std::max(highest[writer.run_name()], writer.version());
+  });
+  for_open_writers([&](Writer& writer) {
+    const auto commit = highest.find(writer.run_name());
+    if (!writer.committing() && commit != highest.end() && writer.version() <= commit->second)
+      writer.request_abort("a rank's program ended without committing");
   });
 }
 

@@ -32,6 +32,9 @@ const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
     if (!list.ok()) break;
     for (const files::Entry& entry : list.value().entries) {
       if (entry.kind != files::Kind::file) listed_.insert(entry.path);
+      if (entry.kind == files::Kind::symbolic_link &&
+          !has_any_below(format::block_key(files::erased_key(entry.path))))
+        symbolic_links_.insert(entry.path);
       if (entry.kind == files::Kind::file || entry.kind == files::Kind::hard_link) files_.insert(entry.path);
       if (entry.kind == files::Kind::hard_link && !has(format::block_key(entry.path)) &&
           !has_any_below(format::block_key(files::erased_key(entry.path))))
@@ -44,6 +47,7 @@ const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
 bool BaseIndex::take_listed(std::string_view path) {
   if (lists_dropped_) return false;
   hard_links();
+  symbolic_links_.erase(std::string(path));
   return listed_.erase(std::string(path)) > 0;
 }
 

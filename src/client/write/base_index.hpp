@@ -29,6 +29,9 @@ class BaseIndex {
   /// The paths at which its lists have a file, under any of its names.
   const std::set<std::string, std::less<>>& listed_files() { return hard_links(), files_; }
 
+  /// Its symbolic links, but for those that take_listed has taken.
+  const std::set<std::string, std::less<>>& symbolic_links() { return hard_links(), symbolic_links_; }
+
   /// Whether a list has a link or folder of that path, which shows unless it is hidden. True once for each
   /// path.
   bool take_listed(std::string_view path);
@@ -50,6 +53,7 @@ class BaseIndex {
   std::optional<std::map<std::string, std::string, std::less<>>> hard_links_;
   std::set<std::string, std::less<>> listed_;
   std::set<std::string, std::less<>> files_;
+  std::set<std::string, std::less<>> symbolic_links_;
   bool lists_dropped_ = false;
   std::optional<format::IndexReader> index_;
   format::IndexReader::Finger finger_;

@@ -25,6 +25,12 @@ std::size_t KeyList::add_block(std::string_view key, const Layout& layout, bool 
   return blocks_.size() - 1;
 }
 
+KeyList::Keys KeyList::all() const {
+  Keys found;
+  for (const Block* block : in_order(false)) found.emplace_hint(found.end(), key_of(*block));
+  return found;
+}
+
 KeyList::Keys KeyList::among(const Keys& wanted) const {
   Keys found;
   for (const Block& block : blocks_) {

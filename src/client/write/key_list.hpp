@@ -42,6 +42,8 @@ class KeyList {
 
   std::size_t blocks() const { return blocks_.size(); }
   using Keys = std::set<std::string, std::less<>>;
+  /// Those of the blocks, and not of the boxes.
+  Keys all() const;
   /// Those of `wanted` that a block has.
   Keys among(const Keys& wanted) const;
   /// Throws Aborted if a key was put twice. `erasures` is empty for a version with no base.

@@ -2,9 +2,9 @@
 
 #include <fmt/ranges.h>
 
-#include <cfenv>
 #include <cstring>
 
+#include "base/floating_point.hpp"
 #include "base/text.hpp"
 #include "commit/protocol/validate.hpp"
 
@@ -50,21 +50,6 @@ void copy_out(ByteView from, ByteSpan into) {
     std::ranges::copy(from, into.data());
   }
 }
-
-/// The codec runs on the application's thread, whose traps, rounding and flags are its own.
-class DefaultFloatingPoint {
- public:
-  DefaultFloatingPoint() {
-    std::fegetenv(&callers_);
-    std::fesetenv(FE_DFL_ENV);
-  }
-  ~DefaultFloatingPoint() { std::fesetenv(&callers_); }
-  DefaultFloatingPoint(const DefaultFloatingPoint&) = delete;
-  DefaultFloatingPoint& operator=(const DefaultFloatingPoint&) = delete;
-
- private:
-  std::fenv_t callers_{};
-};
 
 }  // namespace
 
@@ -115,6 +100,7 @@ void PutQueue::add_copy(Piece piece, std::size_t total, const Fill& fill) {
 }
 
 void PutQueue::pack(Piece& piece, ByteView raw, bool whole) {
+  const FloatingPointModes plain;
   if (!piece.key.empty()) {
     plan_ = format::plan_frames(piece.layout);
     block_frames_ = 0;
@@ -129,7 +115,6 @@ void PutQueue::pack(Piece& piece, ByteView raw, bool whole) {
                                                     : format::Effort::fast;
     const Instant began = Clock::now();
     context_.crew.for_each(bodies.size(), [&](std::size_t i, unsigned member) {
-      const DefaultFloatingPoint plain;
       format::FrameHint hint = plan_.hint;
       hint.follows_noise = (block_frames_ + i) % frames_per_full_look != 0 && !last_shrank_;
       const ByteView part = raw.subspan(i * frame, std::min(frame, raw.size() - i * frame));

@@ -21,6 +21,7 @@ class Writer {
 
   static Writer& of(const Transaction& transaction) { return *transaction.writer_; }
 
+  const std::string& run_name() const { return run_; }
   VersionId version() const { return version_; }
   TxnId txn() const { return txn_; }
   std::uint32_t rank() const { return me_.rank; }

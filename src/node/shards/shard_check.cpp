@@ -6,6 +6,7 @@
 #include "client/segments/open_index.hpp"
 #include "client/segments/shard_sender.hpp"
 #include "format/entry.hpp"
+#include "format/frame.hpp"
 #include "format/parity.hpp"
 #include "node/common/peer_protocol.hpp"
 #include "node/shards/staged_copies.hpp"
@@ -25,6 +26,12 @@ bool in_segment_table(Resources& node, const VerifyShards& request) {
   client::SegmentReader reader(node.session, patience);
   return client::open_index(reader, records.front().root, nullptr).find(format::segment_key(segment.id)) ==
          serial::encode(segment);
+}
+
+bool decodes(const format::SegmentRef& segment, const std::vector<Buffer>& shards) {
+  std::string frames;
+  for (const Buffer& shard : shards) frames += text_of(shard).substr(0, segment.length - frames.size());
+  return attempt([&] { format::check_decoding(bytes_of(frames)); }).code() != Errc::corrupt;
 }
 
 ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
@@ -50,8 +57,9 @@ ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
   if (counts.good < segment.placement.data_shards()) return counts;
 
   const std::vector<Buffer> right = format::correct(segment, held);
-  // Too many are wrong to tell which.
-  if (right.empty()) return {.bad = counts.bad + counts.good, .missing = counts.missing};
+  // Too many are wrong to tell which, or their writer was.
+  if (right.empty() || !decodes(segment, right))
+    return {.bad = counts.bad + counts.good, .missing = counts.missing};
   for (std::uint32_t index = 0; index < held.size(); ++index) {
     if (held[index].empty() || text_of(held[index]) == text_of(right[index])) continue;
     --counts.good;

@@ -75,7 +75,7 @@ Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::
   });
   router.on_call<VerifyArchived>([this](const VerifyArchived& order, const net::Call<VerifyArchived>& call) {
     const auto verify = [this](const format::SegmentRef& segment, Millis patience) {
-      download(whole(segment), fetch_patience(patience));
+      format::check_decoding(payload_of(download(whole(segment), fetch_patience(patience))));
     };
     take_order(order, call, verify_orders_, verify);
   });

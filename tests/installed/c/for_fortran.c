@@ -32,6 +32,8 @@ int main(void) {
   OK(cairn_put_box(transaction, "array", &(cairn_box){2, {1, 1}, {3, 2}}, &(cairn_cells){cells, CAIRN_U32}));
   OK(cairn_put_box(transaction, "high", &(cairn_box){1, {1}, {1}},
                    &(cairn_cells){&(uint32_t){UINT32_MAX}, CAIRN_U32}));
+  OK(cairn_put_box(transaction, "highest", &(cairn_box){1, {1}, {1}},
+                   &(cairn_cells){&(uint64_t){UINT64_MAX}, CAIRN_U64}));
   commit(transaction);
 
   // An ID that Fortran's integers cannot hold.

@@ -4,6 +4,8 @@ program languages
   implicit none
   integer, parameter :: a(3, 2) = reshape([11, 21, 31, 12, 22, 32], [3, 2])
   type(cairn_array) :: array
+  type(cairn_sample), allocatable :: samples(:)
+  type(cairn_series) :: series
   integer :: unsigned(3, 2), untyped(3, 2), cells(3, 2)
   integer(int64) :: id
   real(real128) :: wide
@@ -25,6 +27,10 @@ program languages
   call check(all(unsigned == a) .and. all(untyped(3:1:-1, :) == a) .and. all(cells == a), 'from C')
   call cairn_open_array(version, 'high', array)
   call cairn_read(array, cells(1:1, 1), [1], stat=stat, errmsg=message)
+  call failed(cairn_invalid, 'does not fit')
+  call cairn_history(run, 'highest', [1], samples, stat=stat, errmsg=message)
+  call failed(cairn_invalid, 'does not fit')
+  call cairn_history_many(run, 'highest', reshape([1], [1, 1]), series, stat=stat, errmsg=message)
   call failed(cairn_invalid, 'does not fit')
   call cairn_get(version, 'unsigned', wide, first=1, stat=stat, errmsg=message)
   call failed(cairn_invalid, 'not 128-bit reals')

@@ -135,6 +135,28 @@ TEST_F(Device, ABoxWithGhostCellsTakesOneCopyAndItsGapsAreLeftAlone) {
   EXPECT_EQ(array.cell<std::uint64_t>({2, 2, 2}), 1);
 }
 
+TEST_F(Device, AReadWritesNoByteButThoseOfTheCellsThatItFinds) {
+  const cairn::Box all{{0, 0}, {6, 6}};
+  const cairn::Box box{{1, 1}, {4, 4}};
+  const Words ones(16, 1);
+  auto tx = run.begin(1);
+  tx.put_box("u", box, {ones.data(), cairn::Type::u64});
+  tx.commit();
+  std::size_t written = 0;
+  const auto counting = [&](void* to, const void* from, std::size_t size, Direction direction) {
+    if (direction == Direction::to_device) written += size;
+    copy(to, from, size, direction);
+  };
+  const cairn::Array array = run.open(1).on_device(counting).array("u");
+  array.read(box, cells_within(box, all, words, cairn::Type::u64, cairn::Order::c));
+  EXPECT_EQ(std::exchange(written, 0), 8 * ones.size());
+  hold(Words(36, 2));
+  array.read_many_with_gaps(
+      {{{{4, 4}, {1, 1}}, {words, cairn::Type::u64}}, {all, {words, cairn::Type::u64}}});
+  EXPECT_EQ(written, 8 * (1 + ones.size()));
+  EXPECT_EQ(held(2), (Words{1, 2}));
+}
+
 TEST_F(Device, ThreadsMayFillCellsThatAlternate) {
   constexpr std::int64_t count = 1000;
   auto tx = run.begin(1);

@@ -151,6 +151,34 @@ TEST_F(Api, WholeElementsAreAlsoReadByTheirParts) {
   }
 }
 
+TEST_F(Api, AWideFrameOfRealsMayEndInsideAComplexNumber) {
+  constexpr std::int64_t count = 300'001;
+  std::vector<double> pairs(2 * count);
+  for (std::size_t i = 0; i < pairs.size(); ++i) pairs[i] = std::sin(1e-3 * static_cast<double>(i + 1));
+  auto tx = cairn::Store::connect({.effort = cairn::StoreOptions::Effort::best}).run(run_name()).begin(1);
+  tx.put("modes", pairs, {pairs.size()});
+  tx.commit();
+  std::vector<std::complex<double>> modes(2 * count);
+  run.open(1).get_blocks(
+      {{"modes", {count}, {modes.data(), cairn::Type::c128, {32}}, cairn::BlockRequest::Match::size}});
+  for (std::size_t i = 0; i < pairs.size(); i += 2) ASSERT_EQ(modes[i], std::complex(pairs[i], pairs[i + 1]));
+}
+
+TEST_F(Api, AHistoryCallsNoCellUncoveredThatHasTheOtherFormOfComplexNumbers) {
+  const std::array<double, 2> parts{1, 2};
+  for (const cairn::VersionId id : {1, 2}) {
+    auto tx = run.begin(id);
+    id == 1 ? tx.put_box("z", {{0, 3}, {2, 1}}, {parts.data(), cairn::Type::f64})
+            : tx.put_box("z", {{3}, {1}}, {static_cast<const void*>(parts.data()), cairn::Type::c128});
+    tx.commit();
+  }
+  EXPECT_THROW(run.history("z", {3}), Invalid);
+  EXPECT_THROW(run.history_many("z", {{{3}, {1}}}), Invalid);
+  EXPECT_THROW(run.history_many("z", {{{0, 3}, {1, 1}}}), Invalid);
+  EXPECT_TRUE(run.history("z", {3}, 2).at(0).covered);
+  for (const cairn::Sample& sample : run.history("z", {1, 3})) EXPECT_EQ(sample.value, 2);
+}
+
 TEST_F(Api, OnlyZerosAndOnesAreReadAsBooleans) {
   auto tx = run.begin(1);
   tx.put("flags", std::array{true, false});
