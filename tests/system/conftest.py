@@ -3,6 +3,7 @@
 import re
 import shlex
 import shutil
+import signal
 import socket
 import sys
 from collections.abc import Callable, Iterator
@@ -23,6 +24,13 @@ from faults.cluster import Cluster  # noqa: E402
 def pytest_addoption(pluginmanager: pytest.PytestPluginManager) -> None:
     pluginmanager.register(queue_order)
     pluginmanager.register(deaths)
+
+
+def pytest_configure() -> None:
+    """Programs would inherit a signal that `nohup` or a shell's `&` has ignored, but inherit no handler."""
+    for number in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:
+        if signal.getsignal(number) == signal.SIG_IGN:
+            signal.signal(number, lambda *_: None)
 
 
 def pytest_xdist_setupnodes(specs: list[Any]) -> None:
