@@ -461,6 +461,14 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Credentials and secrets
 
+- [A changed client could fill the room that is kept for repairs](client-takes-the-room-of-repairs.md)
+- [The log did not say that a colleague had aborted a version](log-misses-a-colleagues-abort.md)
+- [A halted cluster told every user the name of another's run](halted-cluster-names-a-run.md)
+- [The list called a credential valid that the nodes refused](list-and-nodes-disagree-on-credentials.md)
+- [One's own revocation did not wait for the archive, and a repeat hit the wrong key](revocation-is-confirmed-too-early.md)
+- [A credential outlasted the administrator who had issued it](issued-credential-outlasts-its-issuer.md)
+- [A job whose credential had ended kept its run](revoked-job-keeps-its-run.md)
+- [A revoked credential came back with old disks or a backup](revoked-credential-returns.md)
 - [A file's access list was read as a plain mode](access-list-is-read-as-a-mode.md)
 - [An abort named another user's run](abort-names-anothers-run.md)
 - [A node that was cut off served a revoked credential](cut-off-node-serves-the-revoked.md)
@@ -485,6 +493,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Tests
 
+- [The test of a builder's bad links met its case only by chance](bad-link-test-misses-its-case.md)
 - [Tests that copied or measured a running cluster's archive failed now and then](tests-copy-a-live-archive.md)
 - [Tests expected every node to be on time](tests-expect-every-node-on-time.md)
 - [Tests trusted one look at `cairn status`](tests-take-one-look-at-status.md)

@@ -242,9 +242,8 @@ class Node {
                     [this](const archive::Patience& patience) { mounts_.demand_mounted(patience); }};
   StallWatch stalls_{node_};
   PaceWatch pace_{node_, archive_watch_, stager_.fetches(), tasks_.uploads(), router_};
-  RelayHost relay_{node_,        shelf_,    tasks_,
-                   housekeeper_, registry_, stalls_,
-                   pace_,        router_,   [this] { return office_.problem(); }};
+  RelayHost relay_{node_,   shelf_, tasks_, housekeeper_, registry_,
+                   stalls_, pace_,  gate_,  router_,      [this] { return office_.problem(); }};
   CoordinatorHost office_{node_, own_archive_, catalog_, relay_, registry_, router_};
   Pool orders_{4};
   Pool checks_{2};  ///< Each holds about three times a segment's bytes.

@@ -158,8 +158,9 @@ def test_what_an_administrator_issued_ends_with_it(start: Start) -> None:
     cluster.run("credential", "revoke", "heir", "--keep-issued")
     heir[1].unlink()
     issue(cluster, "heir", *admin)
-    cluster.run("credential", "revoke", "heir")
     cluster.run("ls", *user)
+    assert '"user"' in cluster.run("credential", "revoke", "heir").err  # Its earlier key issued that.
+    assert "revoked" in cluster.run("ls", *user, code=REFUSED).err
 
 
 def test_an_administrator_who_revokes_itself_does_not_wait(start: Start) -> None:
@@ -259,6 +260,7 @@ def test_changing_the_secret_ends_every_credential_and_keeps_the_data(start: Sta
         cluster.run("newest", "r", "--config", old, code=REFUSED)
     admin = issue(cluster, "admin", "--access", "administer", "--config", file)
     assert cluster.run("get", "r", 1, "data", *admin).out == content("r", 1, MiB)
+    assert [entry["state"] for entry in cluster.json("credential", "list", *admin)] == ["ended", "valid"]
 
 
 def test_no_port_serves_a_stranger_and_no_secret_shows(start: Start) -> None:

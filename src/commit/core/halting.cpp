@@ -13,7 +13,7 @@ std::vector<Noted> notes_to_check(const std::map<TxnId, NodeInventory>& notes) {
   if (notes.empty()) return {};
   std::vector<Noted> shown;
   const auto show = [&](const NodeInventory& note) {
-    shown.push_back({note.incarnation, note.record.txn, note.record.revision, name_of(note.record)});
+    shown.push_back({note.incarnation, note.record.txn, note.record.revision, note.record.version});
   };
   const auto age = [](const auto& note) {
     return std::pair(note.second.incarnation, note.second.record.order);
@@ -36,8 +36,9 @@ void Halting::compare(NodeId node, const std::vector<Noted>& noted) {
     if (!lack_.empty() || note.incarnation < state_.settings.incarnation) continue;
     const Record* known = state_.ledger.find(note.txn);
     if (known != nullptr && known->revision >= note.revision) continue;
-    lack_ = fmt::format("the catalog is behind node {}, which knows of {} {}; run `cairn recover`", node,
-                        known != nullptr && known->revision > 0 ? "a mark on" : "the commit of", note.name);
+    lack_ = fmt::format(
+        "the catalog is behind node {}, which knows of {} version {} of a run; run `cairn recover`", node,
+        known != nullptr && known->revision > 0 ? "a mark on" : "the commit of", note.version);
   }
   if (!lack_.empty() && !state_.halted()) state_.set_halted(lack_);
 }

@@ -20,7 +20,7 @@ std::optional<std::string> subject_of(const Ledger& ledger, const Question& ques
          record = ledger.find(first))
       first = record->base->txn;
     return serial::encode(first);
-  } else if constexpr (among<Question, SaveGrant, Revoke, Enlist, Retire, TakeOlderArchive>) {
+  } else if constexpr (among<Question, SaveGrant, Revoke, Confirm, Enlist, Retire, TakeOlderArchive>) {
     return "";
   } else {
     return std::nullopt;

@@ -57,6 +57,14 @@ void Grant::demand_valid(WallTime now) const {
   if (expires && now >= *expires) fail(Errc::refused, "credential {} has expired", quote(name));
 }
 
+void Grant::demand_confirmed() const {
+  if (!unconfirmed) return;
+  fail(Errc::unavailable,
+       "credential {} waits, as the store cannot tell whether it was revoked: after a restart until the "
+       "archive answers, and after a recovery until the owner runs `cairn credential confirm`",
+       quote(name));
+}
+
 void check(const Grant& grant) {
   if (grant.name.empty() || grant.name.size() > limits::run_name_bytes)
     fail(Errc::invalid, "a credential's name has 1 to {} bytes", limits::run_name_bytes);

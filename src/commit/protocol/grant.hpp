@@ -35,6 +35,10 @@ struct Grant {
   std::string issuer;
   bool revoked = false;
   std::optional<CredentialId> issuer_id;  ///< Older records have only the name.
+  /// It may have been revoked without the catalog's knowledge, so it shows only the cluster's status.
+  bool unconfirmed = false;
+  std::string
+      nodes_key;  ///< The public one of its time, which changes with the secret. Older records lack it.
 
   bool all_runs() const;
   bool allows(Access wanted, std::string_view run) const;
@@ -44,6 +48,8 @@ struct Grant {
   /// For a run that the caller named only by a transaction, and whose name it may not learn.
   void demand_unnamed(Access wanted, std::string_view run) const;
   void demand_valid(WallTime now) const;
+  /// Throws Unavailable.
+  void demand_confirmed() const;
 
   bool operator==(const Grant&) const = default;
 };

@@ -49,7 +49,7 @@ class Meetings {
   /// Returns the obstacle, if there is one. A refusal is thrown, and has changed nothing.
   std::string conclude(const Key& key, const Meeting& meeting, const std::vector<const Ask*>& asks);
   /// Aborts the job's unfinished versions. Returns the obstacle, if a finished one is about to commit.
-  std::string end_earlier_try(const Key& key);
+  std::string end_earlier_try(const Key& key, const Ask& ask);
   TxnId choose(const query::Meet& query) const;
   void note_restart(const query::Meet& query, TxnId txn);
   void expire(const Key& key, Meeting& meeting);

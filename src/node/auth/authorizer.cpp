@@ -31,6 +31,13 @@ void amend(net::Incoming& in, const Change& change) {
   in.head = serial::encode(message);
 }
 
+/// One who has revoked their own credential must learn whether the archive has that.
+bool asks_if_logged(const net::Incoming& in) {
+  if (in.type != commit::Ask::type) return false;
+  auto ask = attempt([&] { return net::parse<commit::Ask>(in); });
+  return ask.ok() && std::holds_alternative<commit::query::Logged>(ask.value().query);
+}
+
 /// Inside the cluster, an issued credential's parties go by IDs that are mixed with a number which no client
 /// knows. So whatever ID a client gives, it cannot name a party of another credential.
 commit::PartyId party_mask(const std::string& cluster_secret, CredentialId id) {
@@ -95,6 +102,7 @@ void Authorizer::consider(Arrival arrival) {
     const RequiredAccess demand = demand_of(arrival.in.type);
     const auto grant = vouchers_.grant(arrival.peer->credential());
     if (!grant) return park(std::move(arrival), {});
+    if (demand.confirmed) grant->demand_confirmed();
     grant->demand(demand.access);
     const TxnId txn = demand.txn != nullptr ? demand.txn(arrival.in) : TxnId::none;
     if (demand.txn != nullptr && !grant->all_runs()) {
@@ -105,7 +113,9 @@ void Authorizer::consider(Arrival arrival) {
     }
     confine(arrival, grant);
   } catch (...) {
-    return turn_away(arrival, current_failure());
+    const Status why = current_failure();
+    if (why.code != Errc::refused || !asks_if_logged(arrival.in)) return turn_away(arrival, why);
+    amend<commit::Ask>(arrival.in, [&](commit::Ask& ask) { ask.caller = arrival.peer->credential(); });
   }
   listings_.route(arrival.peer, std::move(arrival.in), arrival.respond);
 }
@@ -133,6 +143,7 @@ void Authorizer::confine(Arrival& arrival, const std::shared_ptr<const Grant>& g
     amend<IssueCredential>(in, [&](IssueCredential& request) {
       request.grant.issuer = grant->name;
       request.grant.issuer_id = grant->id;
+      request.grant.nodes_key = node_key(node_.config.secret).public_half();
     });
   } else if (grant->id == CredentialId::owner) {
     return;
@@ -197,6 +208,7 @@ void Authorizer::authenticate(std::string_view secret, const Callback<Grant>& do
     done(attempt([&] {
       const auto grant = vouchers_.grant(id);
       if (!grant) raise({Errc::unavailable, fetched.message});
+      grant->demand_confirmed();
       return *grant;
     }));
   };

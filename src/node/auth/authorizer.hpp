@@ -13,6 +13,9 @@ class Authorizer {
 
   /// For ServerHooks::admit. Throws Refused for a credential that is known not to be valid.
   void admit(CredentialId id) { vouchers_.grant(id); }
+  bool has_ended(CredentialId id) {
+    return attempt([&] { admit(id); }).code() == Errc::refused;
+  }
   /// For ServerHooks::on_message. What passes goes to the router.
   void receive(const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond);
   /// For callers that show the `secret` of a client's file itself. Fails with Refused or Unavailable.

@@ -7,6 +7,8 @@ namespace {
 
 /// An older voucher still counts, but its use fetches a new one.
 constexpr Millis fresh_for = 5s;
+/// Of the news that a credential is unknown or waits, which a recovery or a confirmation ends.
+constexpr Millis denial_life = 1500ms;
 /// Rides out a change of coordinator.
 constexpr Millis patience = 5s;
 
@@ -23,9 +25,10 @@ std::shared_ptr<const commit::Grant> GrantCache::grant(CredentialId id) {
   const bool doubted = voucher.asked < issuer_ended_;
   lock.unlock();
 
+  if (voucher.grant) voucher.grant->demand_valid(commit::wall_time());
+  const bool denies = !voucher.grant || voucher.grant->unconfirmed;
+  if (doubted || age > (denies ? denial_life : protocol::voucher_life)) return nullptr;
   if (!voucher.grant) commit::refuse_unknown_credential();
-  voucher.grant->demand_valid(commit::wall_time());
-  if (doubted || age > protocol::voucher_life) return nullptr;
   if (renew) fetch(id, {}, [](const Status&) {});
   return voucher.grant;
 }
@@ -83,7 +86,7 @@ void GrantCache::take(const Question& question, commit::Answer answer, Instant a
     note(std::move(answer.grants.front()), asked);
   }
   const std::lock_guard lock(mutex_);
-  if (answer.grants.empty()) vouchers_[question.first] = {};
+  if (answer.grants.empty()) vouchers_[question.first] = {nullptr, asked};
   for (std::size_t i = 0; i < std::min(question.second.size(), answer.runs.size()); ++i) {
     if (!answer.runs[i].empty()) runs_.insert(question.second[i], std::move(answer.runs[i]), 1);
   }

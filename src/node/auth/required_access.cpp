@@ -40,6 +40,10 @@ TxnId txn_of(const net::Incoming& message) {
 TxnId txn_of_shard(const net::Incoming& message) {
   const format::ShardId id = format::read_shard_header(message.body).id;
   if (id.index == format::staged_copy) fail(Errc::refused, "only a node may stage a segment's bytes");
+  const auto request = net::parse<PutShard>(message);
+  if (request.repairs || request.priority != Priority::checkpoint ||
+      id.segment.pack.rank == format::index_rank)
+    fail(Errc::refused, "only a node may use the room that is kept for repairs and indexes");
   return id.segment.pack.txn;
 }
 
@@ -74,9 +78,10 @@ RequiredAccess demand_of(std::uint16_t type) {
     case GetStatus::type:
     case GetMap::type:
     case GetAuthority::type:
+    case commit::Ask::type:  // The coordinator judges it.
+      return {.access = Access::read, .confirmed = false};
     // The gate looks inside the rest.
     case ListHeld::type:
-    case commit::Ask::type:
     case commit::ReportNotice::type:
       return {Access::read};
     case PutKeys::type:

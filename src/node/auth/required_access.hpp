@@ -10,6 +10,7 @@ struct RequiredAccess {
   commit::Access access = commit::Access::administer;
   /// Reads the transaction to whose run that access is needed, if there is one.
   TxnId (*txn)(const net::Incoming&) = nullptr;
+  bool confirmed = true;  ///< Otherwise a credential that waits will do.
 };
 
 /// A type that has not been classified is for administrators. Throws Refused for one that only nodes send.

@@ -23,8 +23,8 @@ void RelayHost::feed(const Event& event) {
 }
 
 RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, OutcomeHandler& housekeeper,
-                     MapStore& registry, const StallWatch& stalls, PaceWatch& pace, net::Router& router,
-                     std::function<std::string()> problem)
+                     MapStore& registry, const StallWatch& stalls, PaceWatch& pace, Authorizer& authorizer,
+                     net::Router& router, std::function<std::string()> problem)
     : node_(node),
       shelf_(shelf),
       tasks_(tasks),
@@ -32,6 +32,7 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
       registry_(registry),
       stalls_(stalls),
       pace_(pace),
+      authorizer_(authorizer),
       problem_(std::move(problem)),
       relay_(node.self, node.boot, node.config.lease) {
   router.on_notice<commit::ReportNotice>(
@@ -92,6 +93,16 @@ std::vector<commit::Holding> RelayHost::open_receipts(const protocol::MergeKeys&
   return std::move(receipts.holdings);
 }
 
+void RelayHost::drop_ended() {
+  std::map<CredentialId, bool> ended;
+  std::erase_if(writers_, [&](const auto& writer) {
+    const auto [known, is_new] = ended.try_emplace(writer.second->credential());
+    if (is_new) known->second = authorizer_.has_ended(known->first);
+    if (known->second) relay_.disconnected(writer.first);
+    return known->second;
+  });
+}
+
 // A process that is short of CPU may keep its heartbeats waiting for long, while its other threads get on.
 void RelayHost::renew_leases(Instant since) {
   std::set<commit::Relay::PeerId> alive;
@@ -113,6 +124,7 @@ void RelayHost::run(const std::stop_token& stop) {
     const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked);
     const bool ticks = elapsed >= relay_tick;
     if (ticks) {
+      drop_ended();
       renew_leases(std::exchange(ticked, ticked + elapsed));
       relay_.pass(elapsed);
     }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "commit/relay.hpp"
+#include "node/auth/authorizer.hpp"
 #include "node/identity/map_store.hpp"
 #include "node/pace/pace_watch.hpp"
 #include "node/shards/outcome_handler.hpp"
@@ -23,8 +24,8 @@ class RelayHost {
 
   /// `problem` says why there is no coordinator, for writers that ask.
   RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, OutcomeHandler& housekeeper,
-            MapStore& registry, const StallWatch& stalls, PaceWatch& pace, net::Router& router,
-            std::function<std::string()> problem);
+            MapStore& registry, const StallWatch& stalls, PaceWatch& pace, Authorizer& authorizer,
+            net::Router& router, std::function<std::string()> problem);
 
   void start() {
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
@@ -44,6 +45,8 @@ class RelayHost {
  private:
   template <class Event>
   void feed(const Event& event);
+  /// A writer whose credential has ended counts as gone, whatever its process still sends.
+  void drop_ended();
   void renew_leases(Instant since);
   void run(const std::stop_token& stop);
   void carry_out(commit::Relay::Effects effects, const std::string& problem);
@@ -55,6 +58,7 @@ class RelayHost {
   MapStore& registry_;
   const StallWatch& stalls_;
   PaceWatch& pace_;
+  Authorizer& authorizer_;
   const std::function<std::string()> problem_;
 
   mutable std::mutex mutex_;

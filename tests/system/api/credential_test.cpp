@@ -99,11 +99,11 @@ class Scoped : public Api {
             call(session, VerifyShards{segment}).code()};
   }
 
-  static Errc put(Session& session, format::ShardId id) {
+  static Errc put(Session& session, format::ShardId id, const PutShard& request = {}) {
     const Buffer record = Buffer::allocate(format::shard_header_bytes + 4);
     std::ranges::copy(bytes_of("evil"), record.data() + format::shard_header_bytes);
     format::write_shard_header(id, bytes_of("evil"), record.span());
-    return call(session, PutShard{}, 0, {record}).code();
+    return call(session, request, 0, {record}).code();
   }
 
   static Status ask(Session& session, const commit::Query& question) {
@@ -148,6 +148,17 @@ TEST_F(Scoped, NamingAnotherRunsSegmentReachesNoBytes) {
     for (const Held& held : node.value().held) listed.insert(held.txn);
   }
   EXPECT_EQ(listed, std::set{own.record.txn});
+}
+
+TEST_F(Scoped, AWriterCannotTakeTheRoomOfRepairsAndIndexes) {
+  Session& writer = holder(Access::write, mine);
+  auto writing = store.run(mine).begin(2, {0, 1, "job"});
+  const TxnId txn = owner.ask(query::Outcome{mine, 2, "job"}, patience).records.at(0).txn;
+  const format::SegmentId segment{{txn, 0, 1}};
+  EXPECT_EQ(put(writer, {segment, 0}, {.repairs = true}), Errc::refused);
+  EXPECT_EQ(put(writer, {segment, 0}, {.priority = Priority::background}), Errc::refused);
+  EXPECT_EQ(put(writer, {{{txn, format::index_rank, 1}}, 0}), Errc::refused);
+  EXPECT_EQ(put(writer, {segment, 0}), Errc::ok);
 }
 
 TEST_F(Scoped, AReaderHasNoShardReplacedByDescribingASegmentThatTheIndexLacks) {

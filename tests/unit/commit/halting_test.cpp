@@ -132,7 +132,7 @@ TEST(Halting, ANodeThatReturnsLateHaltsItToo) {
 
 TEST(Halting, ANoteFromBeforeARecoveryProvesNothing) {
   ColdStart cluster(history()[0].catalog, {});
-  cluster.facts[1].noted = {{0, TxnId{7}, 1, "a version"}};
+  cluster.facts[1].noted = {{0, TxnId{7}, 1, 1}};
   cluster.start_all();
   cluster.run(1s);
   EXPECT_TRUE(cluster.answered);
