@@ -373,6 +373,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [An entry that was never synced made the archive look like an older copy](unsynced-entry-stops-the-drain.md)
 - [An entry that answered 500 made the archive unreadable, unseen](unreadable-log-entry-goes-unseen.md)
 - [`persist` answered with the result of an earlier call's check](persist-gives-an-old-verdict.md)
+- [With the archive lost, the last folder was shut out](last-folder-is-shut-out.md)
 - [A founder that died before its first write counted as a lost disk](unwritten-member-stops-the-catalog.md)
 - [One start with the wrong archive stopped a cluster for good](wrong-archive-halts-for-good.md)
 

@@ -13,6 +13,7 @@
 #include "node/identity/archive_check.hpp"
 #include "node/identity/blank_folder.hpp"
 #include "node/identity/folder_check.hpp"
+#include "node/identity/roll_call.hpp"
 #include "node/network_threads.hpp"
 #include "node/recovery/folder_mounts.hpp"
 #include "node/recovery/missing_disks.hpp"
@@ -151,7 +152,8 @@ class Node {
     const archive::Patience patience{2s, node_.stop()};
     // Another archive knows nothing of a recovery that has replaced this catalog.
     if (question.own > 0) own_archive_.confirm(patience);
-    return {archive::awaits_first_cluster(*node_.archive, patience),
+    // An empty archive may have replaced a lost one, whose cluster is still in some folders.
+    return {archive::awaits_first_cluster(*node_.archive, patience) && folder_names(node_.links()).empty(),
             archive::settle_recoveries(*node_.archive, question.own, question.promised, question.overrule,
                                        patience)};
   }

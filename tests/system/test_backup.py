@@ -57,12 +57,12 @@ def replace_first(cluster: Cluster, archive: Path) -> None:
     wait_for("the sweep", lambda: not any(pack.parent.exists() for pack in first))
 
 
-def turn_to(cluster: Cluster, archive: Path, copy: Path) -> None:
-    """For a cluster whose nodes are stopped."""
+def turn_to(cluster: Cluster, archive: Path, copy: Path, *nodes: int) -> None:
+    """For a cluster whose nodes are stopped. Starts those, or all."""
     config = cluster.dir / "cluster.toml"
     config.write_text(config.read_text().replace(str(archive), str(copy)))
     archive.rename(archive.with_name("old"))
-    for node in NODES:
+    for node in nodes or NODES:
         cluster.start_node(node)
 
 
@@ -215,3 +215,29 @@ def test_a_staged_heir_is_drained_again_without_its_base(cluster: Cluster, archi
     cluster.run("recover", "--older-archive")
     cluster.run("persist", "s", 2)
     assert cluster.run("get", "s", 2, "data", "--archive", copy).out == content("s", 1, SIZE)
+
+
+@pytest.mark.parametrize("left", ["a backup", "nothing"])
+def test_the_last_folder_is_taken_by_a_recovery(cluster: Cluster, archive: Path, copy: Path,
+                                                left: str) -> None:
+    cluster.wipe(*NODES)
+    if left == "a backup":
+        back_up(cluster, archive, copy)
+    else:
+        (copy / "log").mkdir(parents=True)
+        shutil.copy(min(archive.glob("log/0*")), copy / "log")
+    cluster.up(code=None)
+    cluster.run("recover", "--yes")
+    cluster.wait_healthy()
+    put_cold(cluster, "the-later-run", 1, KiB)
+    wait_for("the last node's catalog to have it", lambda: any(
+        b"the-later-run" in file.read_bytes() for file in cluster.node_dir(3).glob("catalog/records.db*")))
+    cluster.down()
+    cluster.wipe(0, 1, 2)
+    turn_to(cluster, archive, copy, 3)
+    cluster.wait_status("its wait", lambda now: "is this cluster's" in now["nodes"][3]["problem"])
+    for node in (0, 1, 2):
+        cluster.start_node(node)
+    cluster.wait_status("the call for help", lambda now: any(node["needs_recovery"] for node in now["nodes"]))
+    wait_for("the nodes to start", lambda: cluster.run("recover", "--yes", code=None).code == 0)
+    assert info(cluster, "the-later-run", 1)

@@ -433,14 +433,18 @@ def test_an_heir_of_a_loss_is_never_persisted_and_holds_up_nothing(cluster: Clus
 
 
 def test_what_cannot_drain_again_stays_until_a_later_version_is_persisted(cluster: Cluster) -> None:
-    folder = Folder(cluster, evict=True)
-    cluster.run("stage", "r", 3)
-    delete(folder.first_packs)  # With them goes the table that says what else they held.
-    assert "only the buffer has" in cluster.run("persist", "r", 3, code=1).err
+    lent = put_base(cluster)
+    put(cluster, "r", 2, MiB, "--base", 1)
+    cluster.run("persist", "r", 2)
+    cluster.run("evict", "r", 1)
+    cluster.run("stage", "r", 2)
+    delete(lent)  # The buffer has only the end of the pack.
+    assert "only the buffer has" in cluster.run("persist", "r", 2, code=1).err
     cluster.run("evict", "r", 1, code=REFUSED)
     push_out(cluster)
-    folder.check()
-    folder.save()
+    same = cluster.run("get", "r", 2, "fixed").out == FIXED
+    assert same
+    put_persisted(cluster, 3)
     wait_for("nothing to be kept",
              lambda: not any(node["unpersisted_bytes"] for node in cluster.status()["nodes"]))
 

@@ -139,6 +139,11 @@ class FolderCensus {
 
 }  // namespace
 
+bool orders_recovery(const net::Peer& peer, const net::Incoming& in) {
+  return in.type == protocol::Recover::type &&
+         (peer.credential() == CredentialId::node || peer.credential() == CredentialId::owner);
+}
+
 void allow_blank_folder(const fs::path& folder) {
   if (!is_blank(folder)) return;
   create_private_folder(folder);
@@ -184,7 +189,7 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
                       in.type == GetMetNodes::type
                 : is_owner && in.type == protocol::GetStatus::type)
       return router.route(peer, std::move(in), std::move(respond));
-    if (in.type == protocol::Recover::type && (is_node || is_owner)) admitted = true;
+    if (orders_recovery(*peer, in)) admitted = true;
     const std::lock_guard lock(mutex);
     fail(Errc::unavailable, "{}", status.problem);
   };

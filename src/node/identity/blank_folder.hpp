@@ -11,6 +11,9 @@
 
 namespace cairn::node {
 
+/// Whether the message is the operator's word to a node that waits to start.
+bool orders_recovery(const net::Peer& peer, const net::Incoming& in);
+
 /// A folder that has replaced another with no operator has it, until the archive knows that.
 inline std::filesystem::path unrecorded_file(const std::filesystem::path& folder) {
   return folder / "unrecorded";

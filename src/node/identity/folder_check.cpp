@@ -8,6 +8,7 @@
 #include "commit/ledger/ledger.hpp"
 #include "net/rpc.hpp"
 #include "node/common/sealed.hpp"
+#include "node/identity/blank_folder.hpp"
 #include "node/identity/lineage.hpp"
 #include "node/identity/map_store.hpp"
 
@@ -100,10 +101,12 @@ FolderCheck::FolderCheck(const ClusterConfig& config, NodeId self) : config_(con
   const auto add = [this](const std::filesystem::path& folder, const auto& read) {
     auto name = attempt([&] { return read(folder); });
     if (!name.ok()) name = attempt([&] { return read(folder); });
-    if (name.ok() && name.value().founding != 0) names_.try_emplace(name.value(), folder);
+    const bool found = name.ok() && name.value().founding != 0;
+    if (found) names_.try_emplace(name.value(), folder);
+    return found;
   };
   for (const std::filesystem::path& folder : folders_of(config.nodes.at(self))) add(folder, read_name);
-  add(config.nodes.at(self).folder, name_in_catalog);
+  has_catalog_ = add(config.nodes.at(self).folder, name_in_catalog);
   if (names_.empty()) add(config.nodes.at(self).folder, name_in_map);
 }
 
@@ -126,6 +129,7 @@ void FolderCheck::ask_archive(const std::stop_token& stop) {
     const auto archive = archive::open(config_.archive);
     for (const auto& [name, folder] : names_) {
       const LogOwner owner = owner_of_log(*archive, name, {archive_patience, stop});
+      archive_is_empty_ = owner == LogOwner::none;
       if (owner == LogOwner::none) return Status{Errc::unavailable, "no cluster has written to it"};
       if (owner != LogOwner::other) continue;
       if (predates(*archive, name, {archive_patience, stop})) {
@@ -169,8 +173,10 @@ bool FolderCheck::await_nodes(const std::stop_token& stop, const std::function<b
   spdlog::warn("{}", problem);
   net::Router router;
   net::serve_now<GetClusterName>(router, [this](GetClusterName) { return own_name(); });
+  std::atomic<bool> recovering = false;
   net::Network network(config_.secret, 1, config_.tls);
   const auto receive = [&](const std::shared_ptr<net::Peer>& peer, net::Incoming in, net::Respond respond) {
+    if (orders_recovery(*peer, in)) recovering = true;
     if (in.type != GetClusterName::type) fail(Errc::unavailable, "{}", problem);
     router.route(peer, std::move(in), std::move(respond));
   };
@@ -193,7 +199,11 @@ bool FolderCheck::await_nodes(const std::stop_token& stop, const std::function<b
       const auto same = [&](const ClusterName& other) { return own.first.fits(other.founding); };
       return 2 * (std::ranges::count_if(others, same) + 1) > asked + 1;
     };
-    if (archive_confirms(0ms, stop) || std::ranges::all_of(names_, agreed)) return true;
+    // The last folder has no witness. A recovery compares its catalog with the archive before it takes
+    // either.
+    const bool is_last = recovering && others.empty() && blank > 0 &&
+                         (archive_is_empty_ || (archive_differs_ && has_catalog_));
+    if (archive_confirms(0ms, stop) || std::ranges::all_of(names_, agreed) || is_last) return true;
   }
   return false;
 }

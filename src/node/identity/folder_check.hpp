@@ -32,9 +32,11 @@ class FolderCheck {
   const ClusterConfig& config_;
   const NodeId self_;
   Names names_;
+  bool has_catalog_ = false;
 
   /// The archive lacks the name, but may be an old copy. Only most of the folders in use outweigh that.
   std::atomic<bool> archive_differs_ = false;
+  std::atomic<bool> archive_is_empty_ = false;
   std::mutex mutex_;
   std::condition_variable_any answered_;
   std::optional<Status> verdict_;  ///< Unavailable while the archive cannot tell.
