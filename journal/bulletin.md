@@ -14,6 +14,7 @@ A recovery names the versions that only it shows, takes its marks, and fences it
 Its name moves on with the log, as a head's does, since a bucket may limit an object's versions.
 
 Mistakes on the way: the versions were first in `records`, where the parser rightly refuses committed ones, so no cluster started again. And old bulletins were deleted sooner than old heads, which made a backup's `rsync` exit 24.
+A tester (a model) then made the bulletin alone answer 500, which stopped the drain after a failover. One that fails twice while the head answers now counts as absent: `Publishing.AnUnreadableBulletin*`.
 
 ## What it cannot do
 

@@ -11,6 +11,7 @@ namespace cairn::archive {
 namespace {
 
 constexpr std::uint64_t entries_per_name = 8;
+constexpr Millis bulletin_patience = 10s;
 constexpr std::string_view head_suffix = ".head";
 constexpr std::string_view seen_suffix = ".seen";
 constexpr std::string_view bulletin_suffix = ".bulletin";
@@ -130,12 +131,15 @@ std::optional<NumberedEntry> read_bulletin(Archive& archive, const Incarnations&
                                            Incarnation incarnation, const Patience& patience) {
   const auto latest = listed.bulletins.find(incarnation);
   if (latest == listed.bulletins.end()) return std::nullopt;
-  auto news = attempt([&] {
-    return read_copy(archive, renewed_name(incarnation, latest->second, bulletin_suffix), patience);
-  });
-  // Nothing renews an idle cluster's.
-  if (!news.ok() && in_cold_storage(news.failure())) return std::nullopt;
-  return std::move(news.value());
+  const Patience brief{std::min(patience.without_progress, bulletin_patience), patience.stop};
+  const auto read = [&] {
+    return read_copy(archive, renewed_name(incarnation, latest->second, bulletin_suffix), brief);
+  };
+  for (int tries = 0; tries < 2; ++tries) {
+    if (auto news = attempt(read); news.ok()) return std::move(news.value());
+    read_head(archive, listed, incarnation, 0, patience);  // This throws if the whole archive fails.
+  }
+  return std::nullopt;
 }
 
 void renew_reservation(Archive& archive, Incarnation incarnation, std::uint64_t position,

@@ -37,7 +37,7 @@ bool head_is_lost(Archive& archive, Incarnation incarnation, const Patience& pat
 void set_unserved(Archive& archive, Incarnation incarnation, bool unserved, const Patience& patience);
 /// A bulletin says what the log has yet to get, and replaces the one before. Its position is the log's end.
 void write_bulletin(Archive& archive, const NumberedEntry& news, const Patience& patience);
-/// Empty if there is none, or it is damaged.
+/// Empty if there is none, or it is damaged, or keeps failing while the head answers.
 std::optional<NumberedEntry> read_bulletin(Archive& archive, const Incarnations& listed,
                                            Incarnation incarnation, const Patience& patience);
 /// Leaves an object as young as the entry at that position, which shows the number as taken.

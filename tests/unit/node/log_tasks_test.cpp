@@ -113,6 +113,13 @@ TEST_F(Publishing, AnUnreadableEntryIsAGapAndGoesOnlyAfterTheMend) {
   EXPECT_FALSE(store.get(log_name(2), {}));
 }
 
+TEST_F(Publishing, AnUnreadableBulletinHoldsUpNoCoordinator) {
+  archive::write_bulletin(store, {2, {1, commit::encode_stored(payload_of(1))}}, {});
+  store.unreadable = store.list(archive::incarnations_prefix, {}).front();
+  ASSERT_THAT(store.unreadable, testing::EndsWith("bulletin"));
+  EXPECT_EQ(publish(store, {1, 2, payload_of(1), false}, {}, {}).position, 2);
+}
+
 TEST_F(Publishing, OldBulletinsGoButNeverTheLatest) {
   for (std::uint64_t position = 2; position < 70; ++position) {
     if (position < 30) archive::write_bulletin(store, {position, {1, "news"}}, {});
