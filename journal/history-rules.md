@@ -22,13 +22,16 @@ six of them losses. One of them proposed these rules, with a trial patch and a r
 
 A job's own save outdates all that it read before. Of its reads since:
 
-- A `restore` or `restart` outranks a `get` or `read`, and counts whatever its step. A later `open` through the saving `Store` outranks both.
-- If the job has ever restored into the folder that it saves, a restore elsewhere is only a look.
-- Of several `get`s below the restart point, the highest counts.
-- A look does not count if its step is higher than the save's. Nor does one at an earlier version of the line, if the job has had the restart point and the step rises.
+- An `open` through the saving `Store` comes first, then a `restore` or `restart`, then restores into other folders, and then the last `get` and the highest.
+- A read of a higher step than the save's counts only if it was a restore, and no other fits. A lower step comes before an equal one.
+- A look at an earlier version of the line does not count if the job has had the restart point and the step rises. A `get` also yields to the job's own save, unless the step points to it too.
+- A note, which is a save with no step on a base, outdates no read for a branch whose step falls.
 - If ranks have opened different versions, the lowest rank's counts.
 
 With `branch`, a base that is inherited and has the same step comes before all of these. Without `branch`, a read only decides which unfit versions stay on the line.
+
+The first build stopped there, and a tester (a model) lost a good step in five new ways within half an hour: [any order of reads is wrong for some script](bugs/branch-after-several-reads.md).
+So a branch also stores its other possible sources, and `--keep-last` keeps what it would under each.
 
 ## Options
 
@@ -38,7 +41,7 @@ Only the trial patch and the chosen design were built. The rest was judged on ca
 |---|---|---|
 | A job restores an old version, and saves that folder under its own ID | Abandon, as 0.5.0 and the trial did; continue the newest, as 0.4.0 did; refuse | Refuse. A sweep of cases and a return from a blow-up look the same. Abandoning loses the sweep's cases, and continuing lets `--keep-last 2` keep the blow-up. `trust` gives the one, and `branch` the other |
 | Which restore counts | The job's last, as in the trial; the last into each folder | Each folder. In the trial, a second restore for a plot hid the first. A job keeps at most 64 entries, so that it pushes out no other job's |
-| How ranks with folders of their own agree on the folder | The last rank's path, as in the trial; every rank's; the path without its digits | Without digits. Only the first rank to come is judged, so one path matched by chance, and all paths would not fit a list that is written whole |
+| How ranks with folders of their own agree on the folder | The last rank's path, as in the trial; every rank's; the path without its digits; without its rank and host | Without rank and host: with no digits, `chk100` passed for `chk300`. A shared folder is known by its inode too. Only the first rank to come is judged, so one path matched by chance, and all paths would not fit a list that is written whole |
 | When such a restore is whole | A third meeting; a bit for each rank in the meeting's record | The bits. A meeting needs a deadline, and a slow disk would then fail a good restore. It costs a small catalog write for each rank. Ranks that share a folder need none |
 | A rank that objects to a save | Fence only at the commit; meet before the claim | Meet. A deferred fence breaks the promise that each change of owner fences, and the simulator rejects it. It costs one meeting for each `save --per host` or `rank` under a new token, as is every `srun`, and no rank sends before the slowest has scanned |
 | A job that holds the original of a copy | Refuse it, as in the trial; let it go on | It goes on: `restore` and then `rewind` is as right as the other order |
@@ -59,4 +62,4 @@ A run's first `retain` rule still applies to its old versions at once. That is t
 
 `tests/system/test_history_model.py` plays 40 random moves of two batch jobs on a real cluster: saves by one or two ranks, in one folder or their own, under the
 store's IDs or their own, programs that restart or open, restores, take-overs, failed `get`s, rewinds, marks, prunes and requeues. A model of 20 lines predicts
-exit codes, parents, the line and the restored bytes. It has no faults. The suite runs 6 seeds, all of which 0.5.0 fails. This release passed 90.
+exit codes, parents, the line and the restored bytes. It has no faults. The suite runs 6 seeds, all of which 0.5.0 fails. An earlier build of this release passed 90.

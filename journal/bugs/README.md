@@ -53,6 +53,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A process went on with a deleted run's IDs](ids-do-not-start-again-in-a-process.md)
 - [A refusal named the token's first user](refusal-names-the-first-user.md)
 - [A run named `/` had questions about the cluster refused](cluster-is-taken-for-a-mistyped-run.md)
+- [A branch after several reads cost the good version](branch-after-several-reads.md)
 - [A pool's saves were aborted, and a higher attempt did not help](pool-keeps-an-old-restart.md)
 - [Ranks in a pool of workers got different versions, one of them unfit](pool-splits-a-restart.md)
 - [A `put` outlived its aborted version](put-outlives-its-aborted-version.md)

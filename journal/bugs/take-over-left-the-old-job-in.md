@@ -6,3 +6,4 @@
 - **Fix:** The run remembers the last 16 batch jobs that it was taken from. The folder is checked again only for a version with other names.
 - **Test:** `test_a_take_over_shuts_out_the_old_batch_job` and `test_a_take_over_checks_its_folder_once` in tests/system/test_reads_and_claims.py.
 - **Left:** A job that commits new names faster than the folder is checked must still be stopped, or its version named by ID, as the message says.
+- **Second cases,** by a tester (a model) of the fix: a job in its first leg has restored, but owns nothing yet. It is shut out too: `test_a_take_over_shuts_out_a_job_in_its_first_leg`.

@@ -8,3 +8,4 @@
 - **Rejected:** Refusing the second writer at once: it may be the retry of a command that has just been killed, so it waits half a second, in which the first cannot commit. Doubting two `put next` without a step: a checkpoint in the background may overlap the next.
 - **Cost:** Here alone a refused command changes something: a stray `put` aborts a plain one of the same ID.
 - **Open:** If the first part commits before the second starts, the store has seen exactly a plain `put`, and may not take back a commit. Holding every plain `put` back would only move that moment: `unmarked-ranks-commit-a-part`.
+- **Second cases,** by a tester (a model) of the fix: parts that all gave one `--job`, or all `--take-over`, aborted each other in other ways, and the last committed. They are in doubt too.

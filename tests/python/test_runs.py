@@ -249,3 +249,13 @@ def test_an_empty_version_does_not_displace_data(run: cairn.Run) -> None:
     assert run.newest() == 1
     run.begin_next(step=2, allow_empty=True).commit()
     assert run.open().info.step == 2
+
+
+def test_a_version_with_its_own_id_goes_back_on_request(run: cairn.Run) -> None:
+    for version in 1, 2:
+        with run.begin(version, step=100 * version) as tx:
+            tx.put("x", b"x")
+    run.open(1)
+    with run.begin(3, step=150, history="branch") as tx:
+        tx.put("x", b"y")
+    assert [info.abandoned for info in run.versions()] == [False, True, False]

@@ -31,6 +31,7 @@ class Job:
     requeues: int = 0
     holds: int | None = None
     restored: bool = False  # Since its last save.
+    newest_at_restore: int = 0
     ousted: bool = False
 
 
@@ -145,7 +146,7 @@ class Play:
         folders = self.folders(job)
         assert self.launch(job, "restore", words[0] if words else some, folders, *words[1:]) == 0
         assert {(folder / "x").read_bytes() for folder in folders} == {self.model.versions[some].state}
-        job.holds, job.restored = some, True
+        job.holds, job.restored, job.newest_at_restore = some, True, max(self.model.versions)
 
     def restart(self, job: Job, _: int) -> None:
         if point := self.model.point():
@@ -154,7 +155,8 @@ class Play:
     def take_over(self, job: Job, _: int) -> None:
         if point := self.model.point():
             self.restore(job, point, "restart", "--take-over")
-            (self.model.owner or job).ousted = True
+            for other in self.jobs:
+                other.ousted |= other is self.model.owner or other.newest_at_restore == job.newest_at_restore
             job.ousted, self.model.owner = False, job
 
     def miss(self, job: Job, some: int) -> None:

@@ -71,6 +71,49 @@ def test_a_restore_counts_once_all_ranks_have_finished(shared: Cluster, run: str
     assert in_own_folders(shared, "save", run, "next", tmp_path, "new", "--step", 2) == [0, 0]
 
 
+@pytest.mark.parametrize("code", [0, REFUSED])
+def test_a_rank_may_begin_while_another_restores(shared: Cluster, run: str, tmp_path: Path,
+                                                 code: int) -> None:
+    write(tmp_path, {"old-0/state": b"1", "old-1/stop-here": b"1"})
+    assert in_own_folders(shared, "save", run, "next", tmp_path, "old", "--step", 1) == [0, 0]
+    flags = "--ranks", 2, "--job", "new", "--deadline", "10m", "--rank"
+    restore = "restore", run, "restart", "--per", "rank", *flags
+    save = "put", run, "next", "--step", 2, *flags
+    first = shared.spawn(*restore, 0, tmp_path / "here")
+    with held_up(shared, *restore, 1, tmp_path / "there") as second:
+        first.finish()
+        first = shared.spawn(*save, 0, block(shared, "a", b"2"))
+        wait_state(shared, run, 2, "open")
+        if code:
+            second.kill()
+    second.finish(None)
+    shared.run(*save, 1, block(shared, "b", b"2"), code=code)
+    first.finish(code)
+
+
+def test_only_the_very_folder_holds_an_older_restore(shared: Cluster, run: str, tmp_path: Path) -> None:
+    def save(step: int, *flags: str) -> None:
+        folder = write(tmp_path / f"chk{step}", {"state": 10})
+        shared.run("save", run, "next", folder, "--step", step, "--job", "job", *flags)
+
+    save(100)
+    save(200)
+    shared.run("restore", run, 1, tmp_path / "chk100", "--job", "job", "--per", "host")
+    save(300, "--per", "host")
+    shared.run("restore", run, 1, tmp_path / "chk400", "--job", "job")
+    (tmp_path / "chk400").rename(tmp_path / "plot")
+    save(400)
+
+
+def test_a_take_over_shuts_out_a_job_in_its_first_leg(shared: Cluster, run: str, tmp_path: Path) -> None:
+    first, old, new = (BatchJob(shared, run, tmp_path, number) for number in (101, 102, 103))
+    first.save(100)
+    old.restore()
+    new.call("restore", run, "restart", new.folder, "--take-over")
+    assert all("was taken over" in task.finish(REFUSED).err for task in old.start_save(200))
+    new.save(200)
+
+
 def test_a_batch_jobs_restore_counts_for_its_token(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
     remote = BatchJob(shared, run, tmp_path, 0)

@@ -71,7 +71,14 @@ def test_the_job_need_not_have_saved_last(shared: Cluster, run: str, tmp_path: P
     site.save({})
     if use != "put":
         site.call(JOB, use, "restart", tmp_path / "out" if use == "restore" else "state")
+        site.save({})
     assert "SLURM_JOB_ID=7" in site.remove(REFUSED)
+
+
+def test_a_job_of_any_scheduler_deletes_its_own_run(shared: Cluster, run: str, tmp_path: Path) -> None:
+    site = Site(shared, run, tmp_path, "exit 1")
+    site.save({"PBS_JOBID": "7.server"})
+    site.remove(0, job={"PBS_JOBID": "7.server"})
 
 
 def test_an_empty_variable_deletes_no_run(shared: Cluster, run: str) -> None:

@@ -46,7 +46,8 @@ def start_slow_put(cluster: Cluster, run: str, *words: object) -> Command:
 
 
 @pytest.mark.parametrize("words", [(1,), ("next", "--step", 5, "--history", "trust"),
-                                   ("next", "--step", 5, "--job", "script")])
+                                   ("next", "--step", 5, "--job", "script"), (1, "--job", "script"),
+                                   (1, "--take-over")])
 def test_lone_writers_of_one_version(shared: Cluster, run: str, words: tuple[object, ...]) -> None:
     first = start_slow_put(shared, run, *words)
     part = "put", run, *words, block(shared, "part-1", b"part")
@@ -54,7 +55,7 @@ def test_lone_writers_of_one_version(shared: Cluster, run: str, words: tuple[obj
     assert "--ranks 1" in first.finish(INVALID).err
     shared.run(*part, code=INVALID)
     shared.run("newest", run, code=NOT_FOUND)
-    shared.run(*part, "--ranks", 1)
+    shared.run(*part, "--ranks", 1, "--attempt", 1)
 
 
 @pytest.mark.parametrize("flags", [("--ranks", 1), ("--job", "its-own")])

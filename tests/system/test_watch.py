@@ -41,8 +41,10 @@ def test_it_ends_with_its_reader(shared: Cluster, run: str) -> None:
 
 def test_it_waits_for_a_step_that_is_yet_to_come(shared: Cluster, run: str) -> None:
     put(shared, run, 1, 10, "--step", 100)
-    watch = shared.spawn("watch", run, "--after", "step:1000", "--count", 1)
-    for version in range(2, 12):
+    watch = shared.spawn("watch", run, "--after", "step:1000", "--count", 2)
+    put(shared, run, 2, 10, "--base", 1)
+    assert next_line(watch) == b"2\n"
+    for version in range(3, 12):
         put(shared, run, version, 10, "--step", 100 * version)
     assert watch.finish().text == "11\n"
 

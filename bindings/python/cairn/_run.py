@@ -48,7 +48,8 @@ class Run:
               step: int | None = None, time: float | None = None, base: int | None = None,
               attributes: Mapping[str, str] | None = None, agreed: Mapping[str, str] | None = None,
               deadline: float | None = 60, when_full: Literal["wait", "refuse"] = "wait",
-              room_wait: float | None = 3600, allow_empty: bool = False, reuse: int = 0) -> Transaction:
+              room_wait: float | None = 3600, allow_empty: bool = False, reuse: int = 0,
+              history: Literal["check", "trust", "branch"] = "check") -> Transaction:
         """Opens this rank's part of a version. With a communicator as `me`, the call is collective.
 
         The version has the blocks and boxes of `base` unless it puts or erases them. Rank 0's step, time and
@@ -57,11 +58,12 @@ class Run:
         for room in all. Raises Refused if the ID is not above the newest, or another job has the run.
         A version with no bytes is aborted if the newest fit one has some, unless `allow_empty` is true.
         With `reuse`, unchanged blocks refer to the bytes of up to that many of the job's last versions.
+        `history` is as in begin_next.
         """
         if version is None:
             raise TypeError("the version must be an integer; begin_next has the store choose it")
         native = self._native.begin(version, _participant(me), deadline, when_full, room_wait,
-                                    dict(attributes or {}), step, time, base, dict(agreed or {}), "check",
+                                    dict(attributes or {}), step, time, base, dict(agreed or {}), history,
                                     bool(allow_empty), reuse)
         return Transaction(native, self._family, self.name)
 

@@ -78,6 +78,8 @@ void watch(const Arguments& arguments) {
   const Run run = connect(arguments).run(*arguments.text("RUN"));
   // A pipe's reader takes the whole line for the ID.
   const bool fully = arguments.has("--steps") || arguments.has("--json") || ::isatty(STDOUT_FILENO) != 0;
+  const std::string word = start.value_or("newest");
+  std::optional<std::int64_t> unreached = step_named(word);
   std::optional<VersionId> last;
 
   for (std::uint64_t printed = 0; printed != count; ++printed) {
@@ -85,15 +87,15 @@ void watch(const Arguments& arguments) {
       const Instant end = after(limit);
       const TimeLimit hard_limit(arguments.timeout(), "the store does not answer");
       const std::jthread reader = end_with_reader();
-      if (printed > 0 || arguments.has("--all")) return describe_next(run, last, fully, end);
-      const std::string word = start.value_or("newest");
-      last = through_outages(
-          end, [&] { return word == "newest" ? newest_at(run, began) : last_bound(run, word, "--after"); });
-      // The run may have yet to reach the step.
-      for (const std::optional<std::int64_t> bound = step_named(word);;) {
-        std::optional<Json> first = describe_next(run, last, fully || bound, end);
-        const Json step = first && bound ? first->value("step", Json()) : Json();
-        if (step.is_null() || step.get<std::int64_t>() > bound) return first;
+      if (printed == 0 && !arguments.has("--all")) {
+        last = through_outages(
+            end, [&] { return word == "newest" ? newest_at(run, began) : last_bound(run, word, "--after"); });
+      }
+      while (true) {
+        std::optional<Json> next = describe_next(run, last, fully || unreached, end);
+        const Json step = next && unreached ? next->value("step", Json()) : Json();
+        if (!step.is_null() && step.get<std::int64_t>() > unreached) unreached.reset();
+        if (step.is_null() || !unreached) return next;
       }
     });
     if (!line)

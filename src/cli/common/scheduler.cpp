@@ -10,6 +10,7 @@
 #include "base/text.hpp"
 #include "client/launch/launcher.hpp"
 #include "client/launch/self.hpp"
+#include "commit/protocol/origin.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -57,6 +58,7 @@ void check_would_be_listed(const commit::Actor& job, const std::string& cluster)
 }  // namespace
 
 bool is_queued(const commit::Actor& job) {
+  if (commit::without_script(job.batch_job) == commit::without_script(client::batch_job())) return false;
   const auto name_of = [](const std::string& batch_job) {
     return std::pair(value_in(batch_job, "SLURM_JOB_ID"), value_in(batch_job, "SLURM_CLUSTER_NAME"));
   };

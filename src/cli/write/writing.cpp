@@ -1,11 +1,15 @@
 #include "cli/write/writing.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
+
+#include <boost/algorithm/string/erase.hpp>
 
 #include <charconv>
 #include <cmath>
 #include <cstring>
 #include <filesystem>
+#include <regex>
 
 #include "base/ids.hpp"
 #include "base/limits.hpp"
@@ -16,6 +20,7 @@
 #include "cli/write/children.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/launch/launcher.hpp"
+#include "client/launch/self.hpp"
 #include "client/tree/digest.hpp"
 #include "client/write/writer.hpp"
 #include "commit/protocol/validate.hpp"
@@ -208,11 +213,21 @@ files::Member member_of(const Arguments& arguments) {
   return me;
 }
 
-std::uint64_t folder_digest(const std::string& path, files::Per per) {
-  std::error_code ignored;
-  std::string whole = std::filesystem::canonical(path, ignored);
-  if (per != files::Per::job) std::erase_if(whole, [](char byte) { return byte >= '0' && byte <= '9'; });
-  return whole.empty() ? 0 : std::stoull(files::name_for(whole).substr(0, 16), nullptr, 16);
+std::uint64_t folder_digest(const std::string& path, const files::Member& me) {
+  std::error_code error;
+  std::string name = std::filesystem::canonical(path, error);
+  struct stat about{};
+  if (error || ::stat(name.c_str(), &about) != 0) return 0;
+  if (me.per == files::Per::job) {
+    name += fmt::format(" {}", about.st_ino);  // Another folder may take its place.
+  } else {
+    const std::string host = client::own_host();
+    boost::erase_all(name, host.substr(0, host.find('.')));
+    const std::regex last_rank(fmt::format(R"((.*\D)0*{}(\D.*|))", me.participant.rank));
+    if (std::smatch parts; me.per == files::Per::rank && std::regex_match(name, parts, last_rank))
+      name = parts.str(1) + parts.str(2);
+  }
+  return std::stoull(files::name_for(name).substr(0, 16), nullptr, 16);
 }
 
 History history_of(const Arguments& arguments) {

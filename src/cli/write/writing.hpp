@@ -25,8 +25,9 @@ Participant participant_of(const Arguments& arguments);
 void check_ranks_are_known(const Arguments& arguments, const Participant& me, const std::string& verb);
 /// Also reads --per.
 files::Member member_of(const Arguments& arguments);
-/// See commit::Intent. Ranks with folders of their own agree on it if their paths differ only in numbers.
-std::uint64_t folder_digest(const std::string& path, files::Per per);
+/// See commit::Intent. Ranks with folders of their own agree on it if their paths differ only by rank or
+/// host.
+std::uint64_t folder_digest(const std::string& path, const files::Member& me);
 History history_of(const Arguments& arguments);
 /// All but the base.
 WriteOptions options_of(const Arguments& arguments);

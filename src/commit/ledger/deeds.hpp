@@ -15,8 +15,8 @@ Actor saver_of(const Ledger& ledger, const Report& report);
 
 /// The run's stored deeds and those of its last versions, oldest first.
 std::vector<Deed> deeds_of(const Ledger& ledger, const std::string& run);
-/// A deed of each batch job that may yet save into the run: its owner, its last savers, and those that have
-/// read its restart point or restored since its last commit.
+/// A deed of each batch job that may yet save into the run: its owner, the last that saved or started from
+/// it, and all that have read its restart point.
 std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& run);
 
 }  // namespace cairn::commit

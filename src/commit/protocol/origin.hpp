@@ -13,11 +13,13 @@ constexpr bool is_batch_job(std::string_view origin) {
 /// What follows this in an origin tells apart the starts of a batch job whose scheduler does not count them.
 constexpr std::string_view script_mark = " script=";
 
+constexpr std::string_view without_script(std::string_view origin) {
+  return origin.substr(0, origin.find(script_mark));
+}
+
 /// Not every process can see which start it belongs to.
 constexpr bool same_origin(std::string_view a, std::string_view b) {
-  const std::string_view job_a = a.substr(0, a.find(script_mark));
-  const std::string_view job_b = b.substr(0, b.find(script_mark));
-  return a == b || a == job_b || b == job_a;
+  return a == b || a == without_script(b) || b == without_script(a);
 }
 
 }  // namespace cairn::commit

@@ -6,6 +6,12 @@
 
 namespace cairn::commit {
 
+bool may_be_parts(const Party* first, const Report& second) {
+  return first != nullptr && first->standing == Standing::present && second.intent.presumed_alone &&
+         first->report.intent.presumed_alone == second.intent.presumed_alone &&
+         first->report.take_over == second.take_over;
+}
+
 std::optional<Status> check_is_alone(CoordinatorState& state, OpenVersions& versions, const Party& party) {
   const Report& report = party.report;
   if (!report.intent.presumed_alone) return Status{};
@@ -19,13 +25,10 @@ std::optional<Status> check_is_alone(CoordinatorState& state, OpenVersions& vers
                                                   : other.version == report.writing->version;
     if (!same || other.origin != report.origin) continue;
     if (other.state == State::aborted && other.ending.code == Errc::invalid) return other.ending;
-    if (other.state != State::open || report.take_over) continue;
+    if (other.state != State::open) continue;
     OpenVersion& version = versions.all().at(txn);
     const RankSet::Rank* rank = version.ranks.find(0);
-    const Party* writer = rank == nullptr ? nullptr : state.parties.find(rank->party);
-    if (writer == nullptr || writer->standing != Standing::present ||
-        writer->report.intent.presumed_alone != report.intent.presumed_alone)
-      continue;
+    if (rank == nullptr || !may_be_parts(state.parties.find(rank->party), report)) continue;
     // This may be the second try of a command that has just been killed.
     version.may_be_part = true;
     if (!version.finished() && state.now - party.arrived < timing::exit_grace) return std::nullopt;

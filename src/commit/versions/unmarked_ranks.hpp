@@ -6,6 +6,8 @@
 
 namespace cairn::commit {
 
+/// Whether the two may have parts of one version, if they write the same. `first` may be null.
+bool may_be_parts(const Party* first, const Report& second);
 /// For a writer that is about to open a version. Empty if it must wait to see whether the other is alive.
 std::optional<Status> check_is_alone(CoordinatorState& state, OpenVersions& versions, const Party& party);
 

@@ -88,6 +88,14 @@ class Lines : public testing::Test, public Rig {
     return ids;
   }
 
+  /// What `--keep-last` does not keep, whether or not something else spares it.
+  std::set<VersionId> beyond_last(std::uint64_t count) {
+    const PruneReport plan = ask(query::PlanPrune{"run", Retention{count}}).prune;
+    std::set<VersionId> ids(plan.pruned.begin(), plan.pruned.end());
+    for (const auto& [id, reason] : plan.spared) ids.insert(id);
+    return ids;
+  }
+
   const Saving branch{.history = History::branch};
 
  private:
@@ -330,7 +338,7 @@ TEST_F(Lines, ALoneWriterThatFinishesBesideAnotherDoesNotCommit) {
   Report second = begin(4, 120, {.judged = false, .intent = {.presumed_alone = ""}});
   const Report first = second;
   std::tie(second.party, second.job, second.take_over, second.admitted) =
-      std::tuple(99, "third", false, false);
+      std::tuple(99, "third", true, false);
   second.writing->txn = TxnId::none;
   report(0, second);
   EXPECT_EQ(end(first).ending.code, Errc::invalid);
@@ -351,6 +359,66 @@ TEST_F(Lines, ALostVersionDoesNotLieBeyondOneThatWasSavedSince) {
   const Source lost{.version = 3, .txn = ask(query::Outcome{"run", 3, "first"}).records.at(0).txn};
   save(2, 70, {.judged = false});
   EXPECT_THAT(refusal(4, 120, {.job = "third", .source = lost}), HasSubstr("second history"));
+}
+
+TEST_F(Lines, AReadThatFitsTheStepOutranksARestoreThatDoesNot) {
+  restore(3, "second", 1);
+  restore(1, "second", 2);
+  save(4, 70, {.history = History::branch, .intent = {.folder = 1}});
+  EXPECT_EQ(shown(4).parent, 1);
+}
+
+TEST_F(Lines, ASearchBackwardsEndsBelowTheStep) {
+  for (const VersionId id : {3, 2, 1}) get(id);
+  save(4, 80, branch);
+  EXPECT_EQ(shown(4).parent, 1);
+}
+
+TEST_F(Lines, ANoteDoesNotOutdateTheRestoreBeforeABranch) {
+  restore(1);
+  save(4, std::nullopt, {.base = 3});
+  save(5, 90, branch);
+  EXPECT_EQ(shown(5).parent, 1);
+}
+
+TEST_F(Lines, AGetOfTheMeshDoesNotOutrankTheJobsOwnSave) {
+  get(1, "first");
+  save(4, 100, {"first", History::branch});
+  get(1, "first");
+  save(5, std::nullopt, {"first", History::branch});
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, TheLastVersionsAreKeptWhicheverReadWasTheState) {
+  restore(3);
+  save(4, 70, {.history = History::branch, .source = Source{1}});
+  change_coordinator();
+  EXPECT_THAT(beyond_last(2), ElementsAre(2));
+  save(5, 75);
+  EXPECT_THAT(beyond_last(2), ElementsAre(1, 2, 3));
+}
+
+TEST_F(Lines, ALookAloneDoesNotCostTheStepBeforeABranch) {
+  get(1);
+  save(4, 90, branch);
+  EXPECT_THAT(beyond_last(2), ElementsAre(3));
+}
+
+TEST_F(Lines, ACopyAndItsOriginalAreOneOfTheLastVersions) {
+  rewind(4, 2);
+  EXPECT_THAT(beyond_last(2), ElementsAre(3));
+}
+
+TEST_F(Lines, AnEarlierLookAtTheOriginalDoesNotUndoARewind) {
+  get(2, "first");
+  rewind(4, 2, "first");
+  EXPECT_THAT(refusal(5, 120, {"first"}), HasSubstr("older than its restart point"));
+}
+
+TEST_F(Lines, ABatchJobThatHasPeekedUsesTheRun) {
+  ask(query::Meet{
+      .run = "run", .job = "reader", .agenda = {query::Choice::restart_point}, .origin = "PBS_JOBID=9"});
+  EXPECT_EQ(ask(query::Deeds{"run", true}).deeds.at(0).by.batch_job, "PBS_JOBID=9");
 }
 
 TEST_F(Lines, ABoundByStepCountsUnfitVersions) {
