@@ -7,3 +7,4 @@
 - **Test:** `ACopyIsNoJobsOwnSave`, `AJobThatHasTheOriginalContinuesTheCopy` and `AnUnfitCopyTakesItsOriginalsWithIt` in tests/unit/commit/line_test.cpp; three tests of `rewind` in tests/system/test_reads_and_claims.py.
 - **Left:** Copies that 0.5.0 made lack the field. Own IDs that run 1, 2, 3 look like the store's, so such a run is rewound.
 - **Second cases,** by a tester (a model) of the fix: `--keep-last 2` kept only a copy and its original, so one mark left nothing. They now count as one. And a look at the original from before the rewind let the old job go on; only a restore into its own folder does now. See `ACopyAndItsOriginal*` and `AnEarlierLook*`.
+  Marking the abandoned copy of a mistyped rewind made a whole chain of bases unfit, so a mark goes up only from a copy on the line: `AnAbandonedCopyIsUnfitAlone`.

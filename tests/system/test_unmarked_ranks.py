@@ -32,6 +32,12 @@ def test_the_remote_command_of_ssh(shared: Cluster, run: str, tmp_path: Path, ve
     over_ssh(shared, form.format(f"{command} --ranks 1"), 0)
 
 
+def test_one_that_outlives_its_shell(shared: Cluster, run: str) -> None:
+    command = f"cairn put {run} 1 {shlex.quote(block(shared, 'part', b'part'))}"
+    orphan = f"(while [ -e /proc/$$ ]; do sleep 0.1; done; exec {command}) &"
+    assert "--ranks 1" in over_ssh(shared, orphan, 0)
+
+
 def test_a_script_under_ssh_is_a_whole_job(shared: Cluster, run: str, tmp_path: Path) -> None:
     (tmp_path / "job.sh").write_text(f"cairn put {run} 1 {shlex.quote(block(shared, 'all', b'all'))}\nexit\n")
     over_ssh(shared, f"sh {tmp_path}/job.sh", 0)

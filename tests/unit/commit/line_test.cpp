@@ -421,6 +421,13 @@ TEST_F(Lines, ABatchJobThatHasPeekedUsesTheRun) {
   EXPECT_EQ(ask(query::Deeds{"run", true}).deeds.at(0).by.batch_job, "PBS_JOBID=9");
 }
 
+TEST_F(Lines, AnAbandonedCopyIsUnfitAlone) {
+  rewind(4, 1);
+  rewind(5, 3);
+  mark(4);
+  EXPECT_FALSE(shown(1).unfit);
+}
+
 TEST_F(Lines, ABoundByStepCountsUnfitVersions) {
   mark(3);
   EXPECT_EQ(ask(query::AtStep{"run", 110, true}).records.at(0).version, 3);
