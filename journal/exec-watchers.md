@@ -30,11 +30,12 @@ A rank that wrote N files or gave a sign last time must have done so again, howe
 The trial stopped a program whose write or rename came late, though 0.5.0 had served it. Now the late rank marks the version unfit before its `open` returns. The next commit copies that version's files from the store, beneath the new writes. A base would have been cheaper, but an unfit mark passes to heirs, and the logs' keys would collide.
 With that, the trial's wait of 60 s at a first checkpoint could go: a wrong guess costs one copy, and a long wait costs a checkpoint.
 
-What is late, and what begins the next? A rank begins each checkpoint with names that it has used before, but for their digits. The first form of that rule was wrong twice, and a tester showed both within minutes: see [the bug](bugs/exec-watchers-misjudge.md).
+What is late, and what begins the next? An idle rank's file is late. So is a new kind of name with the last checkpoint's number, from a rank that gave no sign. A rank that gave the sign begins the next. All else waits for the next sign or meeting: if no rank that ended the last checkpoint has begun again, the files are its rest.
+The meeting that confirms a version also looks at the folder again, and saves what 0.5.0 would have saved there, if that differs. The first two forms of these rules were wrong, and testers showed that within minutes: see [the bug](bugs/exec-watchers-misjudge.md).
 
 ## Prunes
 
-The version before a provisional one must stay. A pin was the first idea, but the job would later take off a pin that the user had set meanwhile. So rank 0 holds that version with `peek`. That ends with the job, so a version whose writers are not known beforehand also gets the attribute `cairn.unconfirmed`, which prunes honour. Attributes are fixed when a version opens, so it cannot go on every provisional one.
+The version before a provisional one must stay. A pin was the first idea, but the job would later take off a pin that the user had set meanwhile. So rank 0 holds that version with `peek`. That ends with the job, so if any rank had no part in the last checkpoint, a version that opens before its meeting also gets the attribute `cairn.unconfirmed`, which prunes honour. Attributes are fixed when a version opens, so some that a meeting commits have it too, and `--keep-last 1` then keeps two.
 The first `peek` did nothing: under a launcher it needs `{0, 1}`, and the code swallowed every error. The test of a prune found that.
 
 ## Exits
@@ -46,9 +47,10 @@ The first `peek` did nothing: under a launcher it needs `{0, 1}`, and the code s
 - One more thread in each rank, and one more block in each version.
 - An exit with status 0 and no `MPI_Finalize` takes about 1 s, or up to 10 s if something is unsaved.
 - A kill between the end and the commit costs that checkpoint. If the writers change from one checkpoint to the next, only a meeting commits.
-- At a first checkpoint, a late file whose name differs only in digits from one that its rank has written is taken for the next checkpoint.
+- A late file whose name differs only in digits from one that its rank has written shows only at the next sign or meeting. A kill before that leaves the half fit.
 - A file that a C or Python program closes after an error, under its last name, looks whole if a meeting follows.
 
 ## The test
 
-`test_exec_differential.py` runs one solver with 19 habits, with and without Cairn, kills it at seeded calls and compares. Three habits may be stopped.
+`test_exec_differential.py` runs one solver with 19 habits, with and without Cairn, kills it at seeded calls and compares. Three habits may be stopped. With ten seeds, all 163 cases passed.
+GROMACS, killed and restarted on 1, 2 and 3 ranks (one for PME), ended with the same bytes as an unbroken run. CP2K went on from its last saved step.

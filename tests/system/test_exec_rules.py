@@ -25,11 +25,9 @@ def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
     ("written_over_by_all", [1, 2]), ("reserved", [1]), ("seeks_in_a_shared_stream", [1]),
     ("keeps_errno", [1]), ("many_files", [1]), ("deleted_file_is_let_go", [1]),
     ("barrier_in_unlike_threads", [1]), ("deletes_its_marker_first", [1]),
-    ("reads_a_replaced_file", [1, 2]), ("meets_a_helper", [1])])
+    ("reads_a_replaced_file", [1, 2]), ("holds_a_lock_file", [1])])
 def test_a_correct_program_is_saved(site: Site, tmp_path: Path, case: str, fit: list[int]) -> None:
-    if case == "meets_a_helper":
-        site.env = {"OMPI_MCA_btl": "self,tcp", "OMPI_MCA_btl_tcp_if_include": "lo"}
-    Site(site.cluster, site.run, tmp_path / "plain", env=site.env).launch(2, *CASES, case)
+    Site(site.cluster, site.run, tmp_path / "plain").launch(2, *CASES, case)
     site.exec(2, FLAGS, *CASES, case)
     assert site.fit() == fit and site.files(fit[-1]) == files_in(tmp_path / "plain", "chk")
 
@@ -79,6 +77,12 @@ def test_a_fresh_start_is_no_restart(site: Site, case: str, words: str) -> None:
     assert words in site.exec(1, flags, *CASES, case, succeeds=False) and site.saved() == [1]
 
 
+def test_a_restart_may_open_its_output_first(site: Site) -> None:
+    for case in "one_checkpoint", "opens_its_output_first":
+        site.exec(1, FLAGS, *CASES, case)
+    assert site.files(2) == {"chk.next": b"whole"}
+
+
 @pytest.mark.parametrize("call", ["write", "truncate"])
 def test_a_real_file_is_never_changed(site: Site, call: str) -> None:
     (site.folder / "chk").write_text("real")
@@ -119,7 +123,7 @@ def test_a_side_file_that_was_read_too_early_stops_the_job_once(site: Site) -> N
 
 @pytest.mark.parametrize("is_pruned", [False, True])
 def test_a_restart_can_delete_the_older_checkpoint(site: Site, is_pruned: bool) -> None:
-    site.exec(2, FLAGS, *CASES, "keeps_two")
+    site.exec(1, FLAGS, *CASES, "keeps_two")
     if is_pruned:
         site.cluster.run("persist", site.run, 2)
         site.cluster.run("prune", site.run, "--keep-last", 1)

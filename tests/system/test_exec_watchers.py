@@ -62,8 +62,7 @@ def test_a_late_write_makes_its_version_unfit_and_a_whole_one_follows(site: Site
     site.meanwhile = meanwhile
     site.exec(2, FLAGS, *CASES, "late_rank")
     assert site.files(3) == {"chk.2.0": b"early", "chk.2.1": b"late" * MiB}
-    prune(site)
-    assert site.saved() == [3]
+    assert "not known to be whole" in prune(site) and site.saved() == [1, 3]
 
 
 def test_no_prune_trusts_a_version_that_only_time_has_ended(site: Site) -> None:
@@ -81,13 +80,16 @@ def test_no_prune_trusts_a_version_that_only_time_has_ended(site: Site) -> None:
 @pytest.mark.parametrize(("case", "files"), [
     ("late_slice", {"chk": b"earlylate"}),
     ("late_file", {"chk.2.0.cells": b"early", "chk.2.1.cells": b"early", "chk.2.particles": b"late"}),
+    ("late_numbered_file", {"chk.block0.0": b"early", "chk.block0.1": b"early", "chk.block1.1": b"late"}),
+    ("late_child", {"chk.1/0": b"whole"}),
+    ("late_end_of_note", {"chk.1": b"whole", "note": b"1234"}),
     ("late_name", {"chk.1": b"whole"}),
     ("late_note", {"chk.1": b"whole", "note": b"1"})])
 def test_what_comes_before_the_next_meeting_is_saved(site: Site, case: str, files: dict[str, bytes]) -> None:
     hold_until_saved(site)
     site.exec(2, [*FLAGS, "--also", "note"], *CASES, case)
     assert site.files(site.fit()[-1]) == files
-    assert (1 in site.fit()) == (case in ("late_name", "late_note"))
+    assert (1 in site.fit()) == (b"whole" in files.values())
 
 
 def test_a_slow_ranks_end_file_is_late_too(site: Site) -> None:
@@ -116,10 +118,37 @@ def test_a_file_that_a_prune_has_taken_is_not_there(site: Site) -> None:
     assert site.saved() == [2, 3]
 
 
-def test_a_failing_exit_saves_no_file_that_has_shrunk(site: Site) -> None:
-    flags = ["--match", "chk", "--end", "chk"]
-    output = site.exec(1, flags, *CASES, "closes_half_and_aborts", succeeds=False)
-    assert "smaller than the last" in output and site.saved() == [1] and site.code == 9
+@pytest.mark.parametrize(("status", "fit"), [(9, [1]), (99, [1, 2])])
+def test_a_file_that_has_shrunk_is_unfit_after_a_failure(site: Site, status: int, fit: list[int]) -> None:
+    site.exec(1, ["--match", "chk", "--end", "chk"], *CASES, "closes_half_and_aborts", status, succeeds=False)
+    assert (site.saved(), site.fit(), site.code) == ([1, 2], fit, status)
+
+
+def test_a_rank_that_fails_is_not_idle(site: Site) -> None:
+    assert "is not saved" in site.exec(2, FLAGS, *CASES, "fails_before_its_file", succeeds=False)
+    assert site.saved() == []
+
+
+@pytest.mark.parametrize(("case", "fit"), [("withdraws", []), ("dies_in_the_other_name", [1])])
+def test_a_version_stays_fit_if_the_program_keeps_it(site: Site, case: str, fit: list[int]) -> None:
+    hold_until_saved(site)
+    site.exec(1, FLAGS, *CASES, case, succeeds=None)
+    assert (site.saved(), site.fit()) == ([1], fit)
+
+
+def test_a_run_starts_afresh_if_its_first_checkpoint_was_never_whole(site: Site) -> None:
+    def kill() -> None:
+        wait_for("the half version", site.saved)
+        let_pass(site, "saved")
+        await_point(site, "opened")
+        raise InterruptedError
+
+    site.meanwhile = kill
+    with pytest.raises(InterruptedError):
+        site.exec(2, FLAGS, *CASES, "late_rank")
+    site.meanwhile = int
+    site.exec(2, [*FLAGS, "--take-over"], *CASES, "one_checkpoint")
+    assert [site.files(version) for version in site.fit()] == [{"chk": b"whole"}]
 
 
 @pytest.mark.parametrize("restarts", [False, True])

@@ -5,6 +5,7 @@
 
 #include "cli/common/output.hpp"
 #include "cli/write/writing.hpp"
+#include "posix/leftovers.hpp"
 #include "posix/program.hpp"
 #include "posix/restart.hpp"
 
@@ -65,6 +66,9 @@ void exec(const Arguments& arguments) {
   const std::string library = preloaded_library();
   {
     const Run run = connect(arguments, false).run(settings.run);
+    if (attempt([&] { return run.newest_fit(); }).code() == Errc::refused &&
+        posix::has_unfinished_start(settings))
+      settings.history = History::branch;
     if (settings.names_restart && settings.history != History::branch) settings.restart = run.newest_fit();
     if (settings.restart) {
       const auto more =

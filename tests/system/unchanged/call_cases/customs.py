@@ -3,7 +3,6 @@
 import ctypes
 import os
 import resource
-import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -201,10 +200,18 @@ def probes_long_before() -> None:
 
 
 @case
-def meets_a_helper() -> None:
-    """Their communicator is as large as the job's."""
+def holds_a_lock_file() -> None:
+    lock = create("done") if WORLD.rank == 0 else -1
+    WORLD.Barrier()
+    if WORLD.rank == 1:
+        Path("chk").write_text("whole")
+    WORLD.Barrier()
     if WORLD.rank == 0:
-        code = "from mpi4py import MPI; MPI.Comm.Get_parent().Merge(True).Barrier()"
-        MPI.COMM_SELF.Spawn(sys.executable, ["-c", code]).Merge(False).Barrier()
-    WORLD.bcast(None)
-    save()
+        os.close(lock)
+        os.remove("done")
+
+
+@first_alone
+def opens_its_output_first() -> None:
+    with open("chk.next", "w") as file:
+        file.write(Path("chk").read_text())

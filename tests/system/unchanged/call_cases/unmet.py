@@ -98,6 +98,63 @@ def late_end_file() -> None:
 
 
 @case
+def late_numbered_file() -> None:
+    Path(f"chk.block0.{WORLD.rank}").write_text("early")
+    WORLD.Barrier()
+    if WORLD.rank == 0:
+        return sign()
+    compute("saved")
+    Path("chk.block1.1").write_text("late")
+
+
+@case
+def late_child() -> None:
+    if WORLD.rank == 0:
+        os.mkdir("chk.w")
+        Path("chk.w/0").write_text("whole")
+        sign()
+        compute("saved")
+        os.system("mv chk.w chk.1")
+
+
+@case
+def late_end_of_note() -> None:
+    if WORLD.rank == 0:
+        Path("chk.1").write_text("whole")
+        with open("note", "wb", buffering=0) as note:
+            note.write(b"12")
+            sign()
+            compute("saved")
+            note.write(b"34")
+
+
+@case
+def withdraws() -> None:
+    Path("chk").write_text("bad")
+    sign()
+    compute("saved")
+    os.remove("chk")
+
+
+@case
+def dies_in_the_other_name() -> None:
+    Path("chk.a").write_text("whole")
+    sign()
+    compute("saved")
+    create("chk.b")
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@case
+def fails_before_its_file() -> None:
+    if WORLD.rank == 0:
+        Path("chk.0").write_text("part")
+        sign()
+    WORLD.bcast(None)
+    WORLD.Abort(1) if WORLD.rank == 1 else signal.pause()
+
+
+@case
 def next_has_another_name() -> None:
     for name in "chk.100", "chk.final":
         Path(name).write_text("whole")
@@ -131,7 +188,7 @@ def closes_half_and_aborts() -> None:
     for text in "whole", "half":
         WORLD.Barrier()
         Path("chk").write_text(text)
-    WORLD.Abort(9)
+    WORLD.Abort(int(sys.argv[2]))
 
 
 def leave(gives_sign: bool, writes: bool = True) -> None:
