@@ -18,6 +18,8 @@ Faults::Faults(World& world) : world_(world), kinds_{&Faults::crash} {
                           &Faults::forgetful_vote, &Faults::rival_recoveries}) {
     if (world.random.percent(20)) kinds_.push_back(kind);
   }
+  if (world.plan.is_large() && world.random.percent(50))
+    kinds_.insert(kinds_.end(), 8, &Faults::stop_in_turn);
 }
 
 void Faults::strike() {
@@ -81,6 +83,19 @@ void Faults::crash_two() {
     node->crash(world_.random.percent(60));
     world_.schedule.after(world_.outside, world_.random.between(2000ms, 6000ms), [this, node] {
       if (!world_.calm && !node->process.alive) node->start();
+    });
+  }
+}
+
+// So slots change hands again and again, while too few nodes are up to move their shards.
+void Faults::stop_in_turn() {
+  world_.trace("FAULT: the nodes stop in turn");
+  ++world_.counts["slow shutdowns"];
+  std::erase(kinds_, &Faults::stop_in_turn);
+  for (const auto& node : world_.nodes) {
+    const Millis delay = world_.random.percent(25) ? 1ms : world_.random.between(1ms, 5000ms);
+    world_.schedule.after(world_.outside, delay, [this, stopped = node.get()] {
+      if (!world_.calm) stopped->crash(true);
     });
   }
 }

@@ -33,6 +33,7 @@ class Faults {
 
   void crash();
   void crash_two();
+  void stop_in_turn();
   void power_cut();
   void wipe();
   void wipe_many();

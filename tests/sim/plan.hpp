@@ -7,11 +7,16 @@
 namespace cairn::sim {
 
 struct Plan {
-  explicit Plan(Random& random)
+  /// Most rules for groups begin at 64 nodes, which the seeds from this one on have.
+  static constexpr std::uint64_t first_large_seed = 1'000'000'000;
+
+  Plan(Random& random, bool large)
       : single_failure(random.percent(25)),
         changes(random.percent(50)),
         restarts(random.percent(single_failure ? 30 : 10)),
-        founders(random.percent(8) ? random.between(15, 20) : random.one_of({4, 4, 5, 5, 6, 7, 9})),
+        founders(large               ? 64
+                 : random.percent(8) ? random.between(15, 20)
+                                     : random.one_of({4, 4, 5, 5, 6, 7, 9})),
         nodes(founders + (changes ? random.between(1, 3) : 0)),
         racks(random.one_of({1, 1, 4, 5})),
         runs(random.between(1, 3)),
@@ -36,6 +41,7 @@ struct Plan {
     return {{std::to_string(node), 1}, {}, {}, std::to_string(node), std::to_string(node % racks)};
   }
 
+  bool is_large() const { return founders == 64; }
   /// Versions and whole runs are deleted, and the runs' names used again.
   bool deletes() const { return !single_failure && storm.count() % 3 == 0; }
 

@@ -81,11 +81,12 @@ class Scenario {
 
   void await(const char* stage, const Complaint& complaint) {
     Millis end = world_.now() + longest_wait;
-    std::uint64_t persisted = 0;
+    std::uint64_t progress = 0;
     for (std::string left; !(left = complaint()).empty(); advance()) {
-      // A slow archive may have a long backlog.
-      if (const auto count = world_.counts["versions persisted"]; std::exchange(persisted, count) != count)
-        end = world_.now() + longest_wait;
+      // A slow archive may have a long backlog, and a large buffer takes long to fill.
+      const auto count =
+          world_.counts["versions persisted"] + (world_.plan.is_large() ? world_.counts["commits"] : 0);
+      if (std::exchange(progress, count) != count) end = world_.now() + longest_wait;
       demand(world_.now() < end, "no progress in {}: {}", stage, left);
     }
     world_.trace("done with {}", stage);
@@ -213,7 +214,8 @@ class Scenario {
 
 }  // namespace
 
-World::World(std::uint64_t seed, std::string* trace_into) : Simulation(seed, trace_into) {
+World::World(std::uint64_t seed, std::string* trace_into)
+    : Simulation(seed, trace_into), plan(random, seed >= Plan::first_large_seed) {
   catalog.replace_after = plan.replace_after;
   catalog.disk_time = plan.catalog_time;
   catalog.ask_archive = [this] { return tiers.archive_state(); };

@@ -22,7 +22,7 @@ struct World : Simulation {
   Node& any_node() { return node(random.below(file.size())); }
   static std::string run_name(std::uint32_t run) { return std::string(1, static_cast<char>('a' + run)); }
 
-  const Plan plan{random};
+  const Plan plan;
   Process user;               ///< Readers and the operator.
   bool calm = false;          ///< The faults are over, and jobs start nothing new.
   std::string undrained_run;  ///< Its drains go on without end.
