@@ -46,14 +46,19 @@ def test_a_directory_that_hangs_is_unavailable(start: Callable[..., Cluster], tm
         assert "does not answer" in reader.finish(UNAVAILABLE, limit_s=25).err
 
 
-def test_the_timeout_of_a_save_covers_its_base(cluster: Cluster, tmp_path: Path) -> None:
-    tree = write(tmp_path / "tree", {os.urandom(100).hex(): b"1" for _ in range(3000)})
+@pytest.mark.parametrize("large", ["index", "list"])
+def test_the_timeout_of_a_save_covers_its_base(cluster: Cluster, tmp_path: Path, large: str) -> None:
+    """The base takes over 30 s to read. If even the look at it is slow, the save does without."""
+    tree = write(tmp_path / "tree", {"file": b"1"})
+    for path in (tree / os.urandom(100).hex() for _ in range(3000)):
+        path.write_bytes(b"1") if large == "index" else path.mkdir()
     cluster.run("save", "r", 1, tree)
     cluster.run("persist", "r", 1)
     cluster.run("evict", "r", 1)
     cluster.run("up", cluster.dir, "--archive-rate", "10kB/s")
     slow = cluster.spawn("save", "r", 2, tree, "--base", 1, "--timeout", "8s")
-    slow.finish(UNAVAILABLE, limit_s=20)
+    slow.finish(None, limit_s=20)
+    assert slow.code == UNAVAILABLE or (slow.code == 0 and "everything is sent" in slow.err), slow.err
 
 
 def test_the_timeout_of_persist_covers_a_late_stall(cluster: Cluster, tmp_path: Path) -> None:
