@@ -4,6 +4,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Jobs, ranks and restarts
 
+- [`abort` succeeded on a version that had committed](abort-succeeds-on-a-committed-version.md)
 - [A script that a task had submitted waited for ranks that did not exist](batch-script-counts-as-a-task.md)
 - [A steady `save` was aborted for making no progress](busy-save-misses-deadline.md)
 - [After a job's first commit, a child's save mixed two tries](child-saves-an-earlier-try.md)
@@ -216,6 +217,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 - [A small read of the archive alone needed gigabytes of address space](archive-reader-needs-64-threads.md)
 - [A version was acknowledged on a base whose packs were gone](base-on-unseen-purge-is-acknowledged.md)
+- [A commit waited an hour for a base with no index](base-without-an-index-stalls-the-commit.md)
 - [With no thread to spare, a commit waited behind another version's read of its base](build-waits-behind-a-base.md)
 - [A prune of a base in cold storage deleted what a kept version borrowed](cold-base-over-gap.md)
 - [A damaged entry of the log was neither seen nor mended](damaged-log-entry.md)
@@ -294,6 +296,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [An unchecked upload counted as stored after a crash](unchecked-upload-outlives-a-crash.md)
 - [Status was healthy though the nodes could not write in the archive](unwritable-archive-is-healthy.md)
 - [What became of a version with lost packs was settled too early, and for good](verdicts-on-lost-packs.md)
+- [Wrong bytes in a base left its heir listed as whole](verified-damage-misses-the-heirs.md)
 - [`wait` returned while only staged copies held a version](wait-passes-a-staged-only-copy.md)
 - [Eviction dropped what an unpersisted heir borrowed from a purged base](waiting-heir-loses-its-base.md)
 
@@ -381,12 +384,14 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 ## Room
 
 - [A small node that is down counts as large (open)](dead-small-node-counts-as-large.md)
+- [`du` showed a full quota as empty](du-shows-a-full-quota-as-empty.md)
 - [A version that had filled some nodes waited for an hour](full-nodes-hang-a-version.md)
 - [Another job's small saves kept a version waiting at full nodes](full-nodes-hang-beside-another-job.md)
 - [An inherited index was given no room](index-without-room.md)
 - [`advise` counted as free what the buffer keeps](kept-data-counts-as-room.md)
 - [Jobs that waited for a small buffer aborted each other's versions](many-jobs-starve-each-other.md)
 - [A node that was stopped while a put waited for an eviction never exited](node-with-full-buffer-never-stops.md)
+- [A quota guessed what versions borrow](quota-guesses-borrowed-bytes.md)
 - [A node that came back too small left a version short of parity](repair-finds-no-room.md)
 - [Nodes that all start on a wholly full file system stay down (open)](restart-on-a-full-file-system-stays-down.md)
 - [A job that tried again kept a version at full nodes for ever](retrying-job-keeps-full-nodes-stuck.md)

@@ -129,7 +129,7 @@ std::vector<PrefixUsage> largest_prefixes(const Ledger& ledger, const OpenVersio
     if (run.takes_bytes() && caller.allows(Access::read, name))
       runs.push_back({name, usage_of(ledger, versions, run)});
   }
-  std::vector<PrefixUsage> sums = sum_by_prefix(runs, quotas_for(ledger, caller), "");
+  std::vector<PrefixUsage> sums = sum_by_prefix(runs, quota_sums(ledger, versions, caller), "");
   std::ranges::sort(sums, {}, [](const PrefixUsage& sum) {
     return std::pair(~(sum.usage.buffer_bytes + sum.usage.archive_bytes), std::string_view(sum.prefix));
   });

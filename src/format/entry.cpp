@@ -244,6 +244,10 @@ std::optional<SegmentRef> segment_named_by(std::string_view index_key, std::stri
   return index_key.starts_with(segment_kind) ? std::optional(parse_segment(value)) : std::nullopt;
 }
 
+std::optional<SegmentRef> borrowed_named_by(std::string_view index_key, std::string_view value) {
+  return index_key.starts_with(borrowed_kind) ? std::optional(parse_segment(value)) : std::nullopt;
+}
+
 void visit_borrowed(const IndexReader& index, const SegmentVisitor& visit, Stretch stretch) {
   visit_table(index, borrowed_key({}), stretch, visit);
 }

@@ -77,6 +77,8 @@ Contents contents_of(std::string_view index_key, std::string_view value);
 
 /// The segment, if the entry is of the segment table. Throws Corrupt.
 std::optional<SegmentRef> segment_named_by(std::string_view index_key, std::string_view value);
+/// The same for the table of borrowed segments.
+std::optional<SegmentRef> borrowed_named_by(std::string_view index_key, std::string_view value);
 
 using SegmentVisitor = std::function<void(const SegmentRef&)>;
 

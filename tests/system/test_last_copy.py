@@ -2,7 +2,8 @@
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import REFUSED, MiB, Start, block, check, damage, info, largest, put, put_cold, wait_state
+from support import (REFUSED, MiB, Start, block, check, damage, info, largest, put, put_cold, start_rank,
+                     wait_state)
 from test_lost_packs import FLAGS, Folder, alone, check_alone, delete, packs, put_persisted
 
 
@@ -61,3 +62,17 @@ def test_a_lost_version_takes_the_place_of_none_with_its_step(cluster: Cluster) 
     cluster.run("persist", "r", 2, code=1)
     wait_state(cluster, "r", 2, "lost")
     assert cluster.json("prune", "r", "--keep-every", 1000)["pruned"] == []
+
+
+def test_wrong_bytes_in_a_base_have_all_that_its_heir_borrows_read(cluster: Cluster) -> None:
+    ranks = 20
+    for rank in [start_rank(cluster, "r", 1, rank, ranks, size=30_000) for rank in range(ranks)]:
+        rank.finish()
+    erased = [f"--erase=rank-{rank}" for rank in range(ranks - 1)]
+    cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1, *erased)
+    cluster.run("persist", "r", 2)
+    cluster.run("evict", "r", 1)
+    for pack in packs(cluster, "[0-9]*"):
+        damage(pack)
+    cluster.run("verify", "r", 1, code=1)
+    wait_state(cluster, "r", 2, "lost")

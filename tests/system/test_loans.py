@@ -2,7 +2,8 @@
 
 import pytest
 from faults.cluster import Cluster
-from support import ABORTED, REFUSED, MiB, Start, block, content, digests, job_of, newest, put_cold
+from support import (ABORTED, REFUSED, MiB, Start, begin_and_put, block, commit, content, digests, fail,
+                     job_of, newest, put_cold)
 from test_lost_packs import FLAGS, Folder, delete, packs, put_persisted
 from test_reuse import save
 
@@ -18,6 +19,15 @@ def test_no_version_commits_on_a_purge_that_nobody_has_noticed(cluster: Cluster)
     heir = cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1, code=None)
     assert heir.code in (ABORTED, REFUSED) and "without" in heir.err
     assert newest(cluster, "r") == 1
+
+
+def test_a_base_that_loses_its_index_ends_its_heir_whatever_the_deadline(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    with job_of(cluster, "r", 1) as job:
+        begin_and_put(job, 2, base=1, deadline_ms=3_600_000)
+        cluster.run("evict", "r", 1)
+        delete(packs(cluster))
+        assert "without a base" in fail(commit(job, 2), "aborted")[0]
 
 
 def test_a_buffered_base_lends_through_an_outage(cluster: Cluster) -> None:

@@ -33,6 +33,7 @@ def test_a_prune_keeps_what_is_referred_to_and_no_longer(start: Start, tmp_path:
     static = cluster.run("get", "r", 1, "0/static").out
     cluster.run("prune", "r", "--keep-last", 1)
     wait_for("the sweep", lambda: archived_mib() == 2)
+    assert cluster.json("du", "r")["runs"][0]["archive_bytes"] // MiB == 2
     assert cluster.run("get", "r", 6, "0/static", "--archive", archive).out == static
 
     cluster.wipe(*range(4))

@@ -3,7 +3,7 @@
 from typing import Any
 
 from faults.cluster import Cluster, Command
-from support import (FULL, INVALID, REFUSED, KiB, MiB, Start, check, drain_held, info, put, start_put,
+from support import (FULL, INVALID, REFUSED, KiB, MiB, Start, block, check, drain_held, info, put, start_put,
                      start_rank)
 from test_security import issue
 
@@ -135,3 +135,23 @@ def test_what_a_version_inherits_from_a_pruned_one_still_counts(shared: Cluster,
     before = usage(shared, run)[run]["archive_bytes"]
     assert shared.json("prune", run, "--keep-last", 1)["pruned"] == [1]
     assert 2 * MiB <= usage(shared, run)[run]["archive_bytes"] <= before < 3 * MiB
+
+
+def test_only_what_is_borrowed_from_pruned_versions_counts(shared: Cluster, run: str) -> None:
+    shared.run("put", run, 1, block(shared, "at rest", bytes(16 * MiB)))
+    for version, key in (2, "stays"), (3, "data"), (4, "data"), (5, "data"):
+        start_put(shared, run, version, MiB, "--base", version - 1, key=key).finish()
+    shared.run("mark", run, 1, "pinned")
+    shared.run("persist", run, 5)
+    assert shared.json("prune", run, "--keep-last", 1)["pruned"] == [2, 3, 4]
+    assert usage(shared, run)[run]["archive_bytes"] // MiB == 2
+
+
+def test_a_member_sees_all_that_counts_against_the_projects_quota(shared: Cluster) -> None:
+    bob = issue(shared, "member", "--access", "write", "--prefix", "project/bob/")
+    shared.run("quota", "project/", "--archive", "10MiB")
+    put(shared, "project/ada/sim", 1, MiB)
+    listing = shared.json("du", *bob)
+    shared.run("quota", "project/", "--archive", "none")
+    [row] = [row for row in listing["prefixes"] if row["prefix"] == "project/"]
+    assert row["archive_bytes"] >= MiB and "ada" not in str(listing)

@@ -391,7 +391,8 @@ void Writer::request_abort(std::string_view reason) {
 
 Status Writer::abort(std::string_view reason) {
   request_abort(reason);
-  return outcome();
+  const Status ending = outcome();
+  return replaced_ ? Status{} : ending;
 }
 
 bool Writer::ready(Millis limit) const {
@@ -658,6 +659,7 @@ Status Writer::check_authorship(const Standing& standing) {
                    author.failure().message);
   }
   if (author.value() == serial::encode(seat_->party())) return {};
+  replaced_ = true;
   return failure(Errc::refused,
                  "{} committed with another process as rank {}, so this one's blocks are not in it", name_,
                  me_.rank);

@@ -135,7 +135,8 @@ class Writer {
   bool streaming_ = false;
   bool asked_host_turn_ = false;
   bool handed_in_ = false;
-  std::uint64_t reported_ = 0;  ///< The room that the coordinator has been told of.
+  std::atomic<bool> replaced_ = false;  ///< The version has committed with another process as this rank.
+  std::uint64_t reported_ = 0;          ///< The room that the coordinator has been told of.
 
   mutable std::mutex mutex_;
   mutable std::condition_variable ended_;

@@ -32,6 +32,17 @@ bool is_persisted(const Record& record) { return record.state == State::persiste
 
 std::uint64_t samples_in(const Record& record) { return 1 + packs_of(record) / packs_per_sample; }
 
+// It may borrow the wrong bytes that another version was found with, or others of the same writer.
+std::set<TxnId> corrupt_lenders(const Ledger& ledger, const Record& record) {
+  std::set<TxnId> lenders;
+  for (const auto& [order, txn] : ledger.losses()) {
+    const Record& other = ledger.at(txn);
+    if (record.base && other.run == record.run && other.loss->corrupt)
+      lenders.merge(writers_of_loss(ledger, other));
+  }
+  return lenders;
+}
+
 }  // namespace
 
 Portion sample_of(const Record& record, std::uint64_t random) {
@@ -82,10 +93,8 @@ void PackAudit::tell_kept() {
 
 bool PackAudit::checked_borrowed(const Record& record) {
   if (!record.base || record.loss || borrowed_checked_.contains(record.txn)) return true;
-  if (!running_.contains(record.txn) && has_place(Scope::borrowed, false)) {
-    const Record* base = state_.ledger.find(record.base->txn);
-    start(record, {.scope = Scope::borrowed, .reads = base != nullptr && base->loss && base->loss->corrupt});
-  }
+  if (!running_.contains(record.txn) && has_place(Scope::borrowed, false))
+    start(record, {.scope = Scope::borrowed});
   return false;
 }
 
@@ -160,10 +169,11 @@ bool PackAudit::has_place(Scope scope, bool mends) const {
 void PackAudit::start(const Record& record, CheckTask task) {
   if (const auto known = suspects_.find(record.run); known != suspects_.end()) task.suspects = known->second;
   const bool sample = task.scope == Scope::sample;
+  if (!sample) task.corrupt = corrupt_lenders(state_.ledger, record);
   const Portion slice = sample_of(record, state_.random());
   // Every portion of a small table reads all of it, so only uploads are cut finely.
   const std::size_t nodes = state_.roster.up_nodes().size();
-  const bool moves_data = task.mends || task.reads || task.reads_evicted;
+  const bool moves_data = task.mends || task.reads || task.reads_evicted || !task.corrupt.empty();
   const std::size_t parts =
       moves_data ? std::min(nodes, packs_of(record)) : std::min(nodes, samples_in(record));
   const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
@@ -190,13 +200,7 @@ void PackAudit::start_whole(const Record& record) {
   // An archive that has no log, or an older one, takes packs too, and yet could not give the version. So a
   // mend waits until the log has taken the loss.
   if (record.loss && record.published < record.revision) return;
-  CheckTask task{.mends = record.loss.has_value()};
-  // It may borrow the wrong bytes that another version was found with.
-  for (const auto& [order, txn] : state_.ledger.losses()) {
-    const Record& other = state_.ledger.at(txn);
-    const bool shares = record.base && other.run == record.run && other.loss->first <= record.version;
-    task.reads |= other.loss->corrupt && (txn == record.txn || (shares && !suspects_.contains(record.run)));
-  }
+  CheckTask task{.mends = record.loss.has_value(), .reads = record.loss && record.loss->corrupt};
   for (auto& [key, request] : requests_for(record.txn)) {
     task.reads |= request.reads && !request.outcome;
     task.reads_evicted |= request.reads_evicted && !request.outcome;
@@ -309,7 +313,7 @@ void PackAudit::conclude(const Record& record, const Check& check) {
     least_rest_ = rest_after_loss;
     const Record* point = newest_fit(state_.ledger, state_.ledger.run(record.run), is_persisted);
     if (point != nullptr && point != &record && point->base && !point->loss)
-      to_sample_.push_front(point->txn);
+      findings.corrupt ? void(wanted_.insert(point->txn)) : to_sample_.push_front(point->txn);
   } else if (findings.lacking.empty() && check.mends) {
     suspects_.erase(record.run);
   }

@@ -3,8 +3,10 @@
 namespace cairn::commit {
 namespace {
 
-// Only the indexes say which packs of pruned bases stay. By the records, a version needs no more than those
-// bases stored, nor than all of its data would take if it compressed like the first of them.
+constexpr std::uint64_t most_loans = 64;
+
+// A version whose record does not say what it borrows needs no more than its pruned bases stored, nor than
+// all of its data would take if it compressed like the first of them.
 std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run) {
   const auto base_of = [&](const Record& heir) { return heir.base ? ledger.find(heir.base->txn) : nullptr; };
   std::set<TxnId> counted;
@@ -13,12 +15,20 @@ std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run
     const Record& heir = ledger.at(txn);
     std::uint64_t lent = 0;
     double compression = 1;
+    VersionId first = heir.version;
     for (const Record* base = base_of(heir);
          base != nullptr && !base->readable() && counted.insert(base->txn).second; base = base_of(*base)) {
       const Totals& totals = base->totals;
       lent += totals.stored_bytes;
+      first = base->version;
       if (!base->base && totals.stored_bytes < totals.bytes)
         compression = static_cast<double>(totals.stored_bytes) / static_cast<double>(totals.bytes);
+    }
+    if (heir.borrowed) {
+      std::uint64_t borrowed = 0;
+      for (const auto& [lender, bytes] : *heir.borrowed) borrowed += lender >= first ? bytes : 0;
+      all += std::min(lent, borrowed);
+      continue;
     }
     const auto whole =
         static_cast<std::uint64_t>(std::min(static_cast<double>(heir.totals.bytes) * compression, 0x1p62));
@@ -28,6 +38,24 @@ std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run
 }
 
 }  // namespace
+
+std::map<VersionId, std::uint64_t> sum_up_loans(const Ledger& ledger,
+                                                const std::map<TxnId, std::uint64_t>& by_lender) {
+  std::map<VersionId, std::uint64_t> loans;
+  std::uint64_t all = 0;
+  for (const auto& [txn, bytes] : by_lender) {
+    const Record* lender = ledger.find(txn);
+    loans[lender != nullptr ? lender->version : 0] += bytes;
+    all += bytes;
+  }
+  for (auto loan = loans.begin(); loans.size() > most_loans && std::next(loan) != loans.end();) {
+    const auto small = loan++;
+    if (small->second > all / most_loans) continue;
+    loan->second += small->second;
+    loans.erase(small);
+  }
+  return loans;
+}
 
 Usage committed_usage(const Ledger& ledger, const Ledger::Run& run) {
   if (!run.pruned_base_bytes)

@@ -13,10 +13,10 @@ void add(Usage& sum, const Usage& more) {
   sum.draining_bytes += more.draining_bytes;
 }
 
-std::vector<PrefixUsage> sum_by_prefix(std::span<const RunUsage> runs, std::span<const Quota> quotas,
+std::vector<PrefixUsage> sum_by_prefix(std::span<const RunUsage> runs, std::span<const PrefixUsage> quotas,
                                        const std::string& under) {
-  std::map<std::string, Quota> prefixes{{under, {}}};
-  for (const Quota& quota : quotas) prefixes[quota.prefix] = quota;
+  std::map<std::string, const PrefixUsage*> prefixes{{under, nullptr}};
+  for (const PrefixUsage& quota : quotas) prefixes[quota.prefix] = &quota;
   for (const auto& [run, usage] : runs) {
     const std::size_t slash = run.find('/', under.size() + 1);
     // A quota for "ada" stands for that folder.
@@ -25,7 +25,8 @@ std::vector<PrefixUsage> sum_by_prefix(std::span<const RunUsage> runs, std::span
   }
   std::vector<PrefixUsage> sums;
   for (const auto& [prefix, quota] : prefixes) {
-    PrefixUsage& sum = sums.emplace_back(PrefixUsage{prefix, 0, {}, quota.buffer_bytes, quota.archive_bytes});
+    PrefixUsage& sum = sums.emplace_back(quota != nullptr ? *quota : PrefixUsage{prefix});
+    if (quota != nullptr) continue;
     for (auto next = std::ranges::lower_bound(runs, prefix, {}, &RunUsage::run);
          next != runs.end() && next->run.starts_with(prefix); ++next) {
       if (!covers(prefix, next->run)) continue;

@@ -24,9 +24,9 @@ struct RunUsage {
 
 void add(Usage& sum, const Usage& more);
 
-/// In the order of their names: `under` itself, each folder just below it, and each of the quotas' prefixes.
+/// In the order of their names: `under` itself, each folder just below it, and the quotas' own sums.
 /// The runs must be in that order too.
-std::vector<PrefixUsage> sum_by_prefix(std::span<const RunUsage> runs, std::span<const Quota> quotas,
+std::vector<PrefixUsage> sum_by_prefix(std::span<const RunUsage> runs, std::span<const PrefixUsage> quotas,
                                        const std::string& under);
 
 }  // namespace cairn::commit

@@ -125,6 +125,16 @@ void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& fin
   state.events.emplace_back(event::LossChanged{record});
 }
 
+std::set<TxnId> writers_of_loss(const Ledger& ledger, const Record& record) {
+  std::set<TxnId> writers;
+  const ArchiveLoss& loss = record.loss.value();
+  const auto& attempts = ledger.run(record.run).attempts;
+  for (auto entry = attempts.lower_bound(loss.first); entry != attempts.end() && entry->first <= loss.last;
+       ++entry)
+    writers.insert(entry->second.begin(), entry->second.end());
+  return writers;
+}
+
 bool is_watched(const Ledger& ledger, const Record& record) {
   if (record.state != State::persisted) return false;
   return !record.loss || has_unpersisted_heir(ledger, record) ||

@@ -11,6 +11,9 @@ namespace cairn::commit {
 /// Records what a check of the version has found. `mended` says that it also uploaded what it could.
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended);
 
+/// Those that may have written the packs that a version with a loss lacks.
+std::set<TxnId> writers_of_loss(const Ledger& ledger, const Record& record);
+
 /// The transactions that no node may evict, since the buffer may have the only copy of their packs.
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger);
 

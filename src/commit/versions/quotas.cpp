@@ -46,6 +46,19 @@ std::vector<Quota> quotas_for(const Ledger& ledger, const Grant& caller) {
   return quotas;
 }
 
+std::vector<PrefixUsage> quota_sums(const Ledger& ledger, const OpenVersions& versions, const Grant& caller) {
+  std::vector<PrefixUsage> sums;
+  for (const Quota& quota : quotas_for(ledger, caller)) {
+    PrefixUsage& sum =
+        sums.emplace_back(PrefixUsage{quota.prefix, 0, {}, quota.buffer_bytes, quota.archive_bytes});
+    for_runs_under(ledger, quota, [&](const std::string& run) {
+      sum.runs += ledger.run(run).takes_bytes() ? 1 : 0;
+      add(sum.usage, usage_of(ledger, versions, ledger.run(run)));
+    });
+  }
+  return sums;
+}
+
 Answer list_usage(const Ledger& ledger, const OpenVersions& versions, const Grant& caller,
                   const query::ListUsage& query) {
   Answer answer;

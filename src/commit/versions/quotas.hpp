@@ -9,6 +9,8 @@ namespace cairn::commit {
 Usage usage_of(const Ledger& ledger, const OpenVersions& versions, const Ledger::Run& run);
 /// Those that limit some run which the caller may read.
 std::vector<Quota> quotas_for(const Ledger& ledger, const Grant& caller);
+/// What counts against each of those, also of runs that the caller may not read.
+std::vector<PrefixUsage> quota_sums(const Ledger& ledger, const OpenVersions& versions, const Grant& caller);
 Answer list_usage(const Ledger& ledger, const OpenVersions& versions, const Grant& caller,
                   const query::ListUsage& query);
 

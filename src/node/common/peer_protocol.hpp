@@ -47,7 +47,8 @@ struct BuiltRange {
   std::uint64_t entries = 0;               ///< Of the writers'.
   std::vector<format::FrameRef> borrowed;  ///< Lists of the segments that inherited entries refer to.
   std::vector<format::ArrayPart> arrays;
-  format::SlotTable slots;  ///< Of the segments that the range lists.
+  format::SlotTable slots;                ///< Of the segments that the range lists.
+  std::map<TxnId, std::uint64_t> reused;  ///< The lengths of those that writers borrow, by lender.
 };
 
 /// Builds and stores the index pages for one range of keys.

@@ -38,6 +38,7 @@ class Phases {
 struct Top {
   format::FrameRef root;
   std::vector<format::Suspects> suspects;
+  std::map<TxnId, std::uint64_t> borrowed;
 };
 
 /// Writes the tables that sum up the ranges, which sort after all other entries, and the pages above them
@@ -57,12 +58,15 @@ Top join_ranges(const commit::BuildTask& task, const std::vector<BuiltRange>& pa
     fail(Errc::corrupt, "the writers listed {} index entries, but {} were merged", task.entries, all.entries);
   }
   format::IndexBuilder& tables = pages.builder();
-  add_borrowed_table(all.borrowed, reader, tables);
+  auto borrowed = add_borrowed_table(all.borrowed, reader, tables);
+  for (const BuiltRange& part : parts) {
+    for (const auto& [lender, bytes] : part.reused) borrowed[lender] += bytes;
+  }
   auto suspects =
       write_array_table(all.arrays, task.txn, std::bind_front(&format::IndexBuilder::add, &tables));
   if (all.totals.segments > format::small_table_segments) all.slots.write(tables);
   std::ranges::move(tables.finish(), std::back_inserter(all.links));
-  return {format::join_index(all.links, pages.sink()), std::move(suspects)};
+  return {format::join_index(all.links, pages.sink()), std::move(suspects), std::move(borrowed)};
 }
 
 }  // namespace
@@ -208,7 +212,10 @@ commit::TaskResult Indexer::build(const commit::BuildTask& task, const std::stop
     holdings.add(part.holdings);
     own.totals += part.totals;
   }
-  return {.holdings = holdings.joined(), .root = top.root, .totals = own.totals};
+  return {.holdings = holdings.joined(),
+          .root = top.root,
+          .totals = own.totals,
+          .borrowed = std::move(top.borrowed)};
 }
 
 }  // namespace cairn::node

@@ -26,19 +26,24 @@ void Inheritance::finish() {
   built_.borrowed.push_back(format::join_index(list.finish(), sink_));
 }
 
-void add_borrowed_table(const std::vector<format::FrameRef>& lists, client::SegmentReader& reader,
-                        format::IndexBuilder& builder) {
+std::map<TxnId, std::uint64_t> add_borrowed_table(const std::vector<format::FrameRef>& lists,
+                                                  client::SegmentReader& reader,
+                                                  format::IndexBuilder& builder) {
   std::deque<format::IndexReader> indexes;
   std::vector<std::unique_ptr<format::Cursor>> inputs;
   inputs.reserve(lists.size());
   for (const format::FrameRef& root : lists)
     inputs.push_back(indexes.emplace_back(client::open_index(reader, root, nullptr)).scan({}, {}));
   std::string last;
+  std::map<TxnId, std::uint64_t> lengths;
   for (const auto entries = format::merge(std::move(inputs)); entries->next();) {
     if (entries->key() == last) continue;
     last = entries->key();
     builder.add(last, entries->value());
+    const auto segment = serial::decode<format::SegmentRef>(entries->value());
+    lengths[segment.id.pack.txn] += segment.length;
   }
+  return lengths;
 }
 
 }  // namespace cairn::node

@@ -25,8 +25,9 @@ class Inheritance {
   std::set<format::SegmentRef> segments_;
 };
 
-/// Merges those lists into the version's table of borrowed segments.
-void add_borrowed_table(const std::vector<format::FrameRef>& lists, client::SegmentReader& reader,
-                        format::IndexBuilder& builder);
+/// Merges those lists into the version's table of borrowed segments. Returns their lengths, by lender.
+std::map<TxnId, std::uint64_t> add_borrowed_table(const std::vector<format::FrameRef>& lists,
+                                                  client::SegmentReader& reader,
+                                                  format::IndexBuilder& builder);
 
 }  // namespace cairn::node

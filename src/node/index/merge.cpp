@@ -54,6 +54,8 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
       if (const auto segment = format::segment_named_by(key, value)) {
         built.slots.add(*segment);
         ++built.totals.segments;
+      } else if (const auto reused = format::borrowed_named_by(key, value)) {
+        built.reused[reused->id.pack.txn] += reused->length;
       }
     } else if (const auto block = format::block_named_by(key)) {
       // A repeated extent belongs to a repeated block, which some range reports here.

@@ -240,7 +240,7 @@ class PackChecker::Work {
 
   bool is_suspect(const format::PackId& pack) const { return task_.suspects.contains(pack); }
   bool reads(const format::PackId& pack) const {
-    return task_.reads || is_suspect(pack) || evicted_.contains(pack);
+    return task_.reads || is_suspect(pack) || evicted_.contains(pack) || task_.corrupt.contains(pack.txn);
   }
 
   bool is_archived(const format::PackId& id, const Pack& segments) {
