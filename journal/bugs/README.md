@@ -160,6 +160,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Libraries and languages
 
+- [Open: gfortran gives a box wrong cells from a function that returns a component](fortran-box-from-a-pointer-function.md)
+- [`verify` and `stage` called a deleted run's version damaged](deleted-version-is-called-damaged.md)
+- [A write to the spool that hung aborted the version](hung-spool-write-aborts.md)
+- [A forked worker kept its dead parent's run](child-keeps-connections.md)
 - [A save at the interpreter's end hung or failed](python-saves-as-it-ends.md)
 - [Fortran dropped queued gets in silence](fortran-drops-queued-gets.md)
 - [Sound reals could not be read as complex numbers](wide-frame-splits-a-complex-number.md)

@@ -11,3 +11,6 @@
   digest of its copy. See [the design](../borrowed-memory.md).
 - **Test:** tests/system/test_borrowed.py, and `Reuse.LaterVersionsGoByTheBytesThatWereStored`.
 - **Cost:** A borrowed block costs two digests and a copy. A changed block under `reuse` costs a second digest.
+- **Elsewhere:** A put that compresses by itself gave zstd the caller's memory; zstd now gets a copy
+  (`Frame.BytesThatChangeMeanwhileSpoilNoOthers`). And `verify` had passed the unreadable block, so it now decodes every
+  frame, on the nodes (tests/system/test_undecodable.py).

@@ -58,7 +58,9 @@ class Contest {
  private:
   double share() const { return static_cast<double>(size_) / static_cast<double>(raw_.size()); }
 
-  void try_zstd() { keep(Codec::zstd, zstd_.encode(raw_, trial_.first(size_ - 1)), trial_); }
+  // zstd reads its input again for each match. If a put's ghost cells changed meanwhile, that would spoil
+  // others.
+  void try_zstd() { keep(Codec::zstd, zstd_.encode(Buffer::copy_of(raw_), trial_.first(size_ - 1)), trial_); }
 
   void try_prediction(const codec::Grid& grid, Effort effort) {
     // In records, one noisy column would set the length of every group.

@@ -62,7 +62,7 @@ class FrameEncoder {
   ~FrameEncoder();
 
   /// The body lies at the start of `out`, or is `raw` itself if no codec makes that shorter. `raw` is not
-  /// empty, does not change during the call, and may lie at any alignment. `out` is at least as long.
+  /// empty, and may lie at any alignment. `out` is at least as long.
   FrameBody compress(ByteView raw, const FrameHint& hint, Effort effort, ByteSpan out);
   /// Writes a whole frame, and returns its length. `out` has room for raw.size() + frame_overhead_bytes.
   std::size_t encode(ByteView raw, const FrameHint& hint, Effort effort, std::uint32_t seed, ByteSpan out);

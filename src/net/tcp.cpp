@@ -115,11 +115,10 @@ error_code assign(Socket& socket, const tcp& protocol, Descriptor opened) {
 class TcpStream final : public Stream {
  public:
   /// Asio only waits for the socket, so it need not know that one is `on_host`.
-  TcpStream(tcp::socket socket, bool on_host) : socket_(std::move(socket)) {
+  TcpStream(tcp::socket socket, bool on_host) : socket_(std::move(socket)), on_host_(on_host) {
     constexpr int probes = 3;
     const int number = socket_.native_handle();
     if (on_host) {
-      on_host_.emplace(socket_);
       set_option(number, SOL_SOCKET, SO_SNDBUF, tuning::first_receive_bytes);
       return;
     }
@@ -252,7 +251,8 @@ class TcpStream final : public Stream {
   }
 
   tcp::socket socket_;
-  std::optional<UnsharedSocket<tcp::socket>> on_host_;
+  const UnsharedSocket<tcp::socket> unshared_{socket_};
+  const bool on_host_;
   std::optional<timespec> arrived_;
   int low_water_mark_ = 1;
   bool more_follows_ = false;

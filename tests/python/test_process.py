@@ -44,7 +44,7 @@ def test_a_last_save_as_the_interpreter_ends(run: cairn.Run, when: str) -> None:
         class Last:
             def __del__(self, run=run, values=np.arange(9)):
                 tx = run.begin(1)
-                tx.put("step", 7)
+                tx.put_many(dict(step=7, time=0.5, sizes=[1, 2.5]))
                 tx.put("values", values, copy=False)
                 tx.commit_async()
         {when}
@@ -190,6 +190,24 @@ def test_a_child_leaves_its_parents_transaction_alone(run: cairn.Run) -> None:
             tx.put("after", b"3")
         """)
     assert list(run.open(1)) == ["after", "before"]
+
+
+def test_a_child_keeps_no_connection_of_its_parent(run: cairn.Run) -> None:
+    script(run, """
+        def connections():
+            links = {os.path.realpath(f"/proc/self/fd/{number}").rpartition("/")[2]
+                     for number in os.listdir("/proc/self/fd")}
+            return links & {f"socket:[{line.split()[9]}]" for line in open("/proc/net/tcp")}
+
+        run.restart()
+        before = connections()
+        with run.begin(1) as tx:
+            tx.put("key", b"1")
+        assert before & connections()
+        if os.fork() == 0:
+            os._exit(len(before & connections()))
+        assert os.wait()[1] == 0
+        """)
 
 
 def test_workers_connect_anew_while_the_parent_is_busy(run: cairn.Run) -> None:

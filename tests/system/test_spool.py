@@ -11,6 +11,7 @@ from faults.client import Client, Job
 from faults.cluster import Cluster, wait_for
 from faults.spools import spool_bytes, spool_files
 from support import KiB, MiB, Start, commit, digests, fail, succeed, wait_state
+from test_changing_files import preloading
 
 NODES = range(4)
 EDGES = (8, 4088, 4096, 32 * KiB, 256 * KiB)
@@ -122,6 +123,20 @@ def test_a_host_that_dies_with_a_full_spool_leaves_no_version_and_frees_its_room
     succeed(commit(job, 2))
     assert digests(cluster, "r", 2) == sent[0] | sent[1]
     wait_state(cluster, "r", 1, "aborted")
+
+
+def test_a_write_that_hangs_keeps_back_nothing_that_can_be_read(
+        cluster: Cluster, spooler: Spooler, folder: Path, tmp_path: Path) -> None:
+    job = spooler(**preloading("bad_disk"), BAD_DISK_FOLDER=str(folder), BAD_DISK_FAULTS=str(tmp_path))
+    succeed(job.step("begin", version=1))
+    with cluster.paused(*NODES):
+        sent = put(job, 1)
+        (tmp_path / "hang").touch()
+        putting = job.send(0, "put", version=1, sizes={"more-noise": 20 * MiB})
+        wait_for("a write to hang", lambda: (tmp_path / "hang").stat().st_size > 0)
+    sent |= succeed([job.ranks[0].receive(putting)])[0]
+    assert succeed(commit(job, 1))[0]["spooled_bytes"] > 0
+    assert digests(cluster, "r", 1) == sent
 
 
 def test_a_rank_has_one_version_on_the_disk(cluster: Cluster, spooler: Spooler, folder: Path) -> None:

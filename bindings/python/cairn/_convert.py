@@ -13,11 +13,12 @@ from ._values import Values
 _PLAIN_NUMBERS = frozenset({bool, int, float, complex})
 _FIRST_INEXACT_INTEGER = 2.0 ** 53
 _INTEGER_TYPE = re.compile(r"int\d|datetime|duration", re.IGNORECASE)
+_any = np.count_nonzero  # An array's own any() imports a module, which fails while the interpreter ends.
 
 
 def check_storable(values: object) -> None:
     """Refuses what has a meaning that its buffer does not show."""
-    if isinstance(values, MaskedArray) and np.count_nonzero(values.mask):
+    if isinstance(values, MaskedArray) and _any(values.mask):
         raise Invalid("some of the values are masked, and a mask is not stored; put .filled() or .data")
     if isinstance(values, (np.datetime64, np.timedelta64)):
         raise Invalid(f"the unit of {values!r} would not be stored; put .astype(int)")
@@ -52,14 +53,14 @@ def _check_columns(values: Any, floats: Values) -> None:
     for dtype, column in columns:
         held = getattr(getattr(dtype, "categories", None), "dtype", dtype)
         # A missing integer has become a NaN, which fails the comparison too.
-        if _INTEGER_TYPE.search(str(held)) and not (np.abs(column) < _FIRST_INEXACT_INTEGER).all():
+        if _INTEGER_TYPE.search(str(held)) and _any(~(np.abs(column) < _FIRST_INEXACT_INTEGER)):
             raise Invalid(f"a column of {dtype} has values that are missing, or could be rounded to "
                           f"{floats.dtype}; put each column by itself, with none missing")
 
 
 def _check_untyped(floats: Values) -> None:
     sizes = np.abs(floats.real)
-    if ((sizes >= _FIRST_INEXACT_INTEGER) & (sizes <= 2.0 ** 64)).any():
+    if _any((sizes >= _FIRST_INEXACT_INTEGER) & (sizes <= 2.0 ** 64)):
         raise Invalid("this names no types, and has floats that may be rounded integers; put each column by "
                       "itself, or numpy.asarray of it")
 
@@ -89,7 +90,7 @@ def exact_array(values: Any) -> Values:
             _check_untyped(array)
         # Integers beside floats, or of both signs of 64 bits, become floats.
         large = np.abs(array.real) >= _FIRST_INEXACT_INTEGER
-        if large.any():
+        if _any(large):
             for given, made in zip(_as_objects(values, array)[large], array[large].tolist()):
                 if np.asarray(given).dtype.kind in "iu" and int(given) != made:
                     raise Invalid(f"{given} would be rounded to {array.dtype}; put an array of one type")

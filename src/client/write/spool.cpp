@@ -61,6 +61,7 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
     if (discard) entries_.clear();
     filled_.notify_one();
     work_.notify_one();
+    wanted_.notify_one();
   }
 
   std::optional<Batch> take(const std::stop_token& stop) {
@@ -72,7 +73,8 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
     Batch batch = std::move(entries_.front().batch);
     if (!in_memory_.empty() && in_memory_.front() == entries_.front().number) in_memory_.pop_front();
     entries_.pop_front();
-    if (entries_.empty() ? closed_ : entries_.front().slot.has_value()) work_.notify_one();
+    if (ended()) work_.notify_one();
+    if (ended() || next_is_on_disk()) wanted_.notify_one();
     return batch;
   }
 
@@ -94,6 +96,8 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
     std::vector<std::uint32_t> sizes;     ///< Theirs.
   };
 
+  bool ended() const { return lost_ || (closed_ && entries_.empty()); }
+  bool next_is_on_disk() const { return !entries_.empty() && entries_.front().slot; }
   bool memory_is_low() const { return memory_.unused() < low_batches * batch_bytes_; }
   std::string name() const { return "the spool in " + quote(disk_.folder.string()); }
 
@@ -110,13 +114,18 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
     obstacle_ = fmt::format("{} failed: {}", name(), why.message);
   }
 
-  void serve() {
-    std::optional<SpoolFile> file;  // Freeing its blocks takes a while, so it goes after the lock.
+  // A write that hangs must not keep back what is on the disk already.
+  void serve_reads(const SpoolFile& file) {
     std::unique_lock lock(mutex_);
-    while (!lost_ && !(closed_ && entries_.empty())) {
-      if (!entries_.empty() && entries_.front().slot) {
-        fetch(*file, lock);
-      } else if (in_memory_.empty() || !memory_is_low()) {
+    while (!ended()) next_is_on_disk() ? fetch(file, lock) : wanted_.wait(lock);
+  }
+
+  void serve() {
+    std::shared_ptr<SpoolFile> file;  // Freeing its blocks takes a while, so it goes after the lock.
+    std::unique_lock lock(mutex_);
+    while (!ended()) {
+      for (const SpoolFile::Slot& slot : std::exchange(read_slots_, {})) file->free(slot);
+      if (in_memory_.empty() || !memory_is_low()) {
         work_.wait(lock);
       } else if (!spill(file, lock)) {
         work_.wait_for(lock, full_pause);
@@ -126,7 +135,7 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
 
   /// Moves the newest batch, which is the last to be needed. Until that is done it can still be taken from
   /// memory, so a slow disk never holds back what the links could carry.
-  bool spill(std::optional<SpoolFile>& file, std::unique_lock<std::mutex>& lock) {
+  bool spill(std::shared_ptr<SpoolFile>& file, std::unique_lock<std::mutex>& lock) {
     const std::uint64_t number = in_memory_.back();
     std::vector<Buffer> pieces;
     const Batch& batch = find(number)->batch;
@@ -134,7 +143,10 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
     for (const std::uint32_t index : batch.copies) pieces.push_back(batch.pieces[index].bytes);
     lock.unlock();
     auto written = attempt([&] {
-      if (!file) file.emplace(disk_, batch_bytes_);
+      if (!file) {
+        file = std::make_shared<SpoolFile>(disk_, batch_bytes_);
+        start_detached([self = shared_from_this(), file] { self->serve_reads(*file); });
+      }
       return file->write(in_pages(pieces));
     });
     pieces.clear();
@@ -153,14 +165,16 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
     for (const std::uint32_t index : entry->batch.copies)
       spilled_bytes_ += entry->sizes.emplace_back(std::exchange(entry->batch.pieces[index].bytes, {}).size());
     entry->batch.memory.reset();
+    if (next_is_on_disk()) wanted_.notify_one();
     return true;
   }
 
-  void fetch(SpoolFile& file, std::unique_lock<std::mutex>& lock) {
+  void fetch(const SpoolFile& file, std::unique_lock<std::mutex>& lock) {
     const SpoolFile::Slot slot = *entries_.front().slot;
     lock.unlock();
     auto read = attempt([&] { return file.read(slot); });
     lock.lock();
+    read_slots_.push_back(slot);
     if (!read.ok()) {
       lost_ = failure(read.code(), "{} failed: {}", name(), read.failure().message);
     } else if (!entries_.empty()) {
@@ -187,6 +201,8 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
   mutable std::mutex mutex_;
   std::condition_variable_any filled_;
   std::condition_variable work_;
+  std::condition_variable wanted_;
+  std::vector<SpoolFile::Slot> read_slots_;  ///< For the writing thread to free.
   std::deque<Entry> entries_;
   std::deque<std::uint64_t> in_memory_;  ///< The entries that may yet go to the disk, in order.
   std::uint64_t added_ = 0;

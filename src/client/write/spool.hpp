@@ -6,8 +6,8 @@
 
 namespace cairn::client {
 
-/// One thread adds and another takes, in the same order. A third does all that touches the disk, and nobody
-/// waits for it beyond a stop, so that a disk which hangs cannot hang the program.
+/// One thread adds and another takes, in the same order. A third writes to the disk and a fourth reads, and
+/// nobody waits for those beyond a stop, so that a disk which hangs cannot hang the program.
 class Spool {
  public:
   struct Batch {

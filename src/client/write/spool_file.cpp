@@ -112,12 +112,11 @@ std::optional<SpoolFile::Slot> SpoolFile::write(const std::vector<Buffer>& buffe
   return slot;
 }
 
-std::vector<Buffer> SpoolFile::read(const Slot& slot) {
+std::vector<Buffer> SpoolFile::read(const Slot& slot) const {
   std::vector<Buffer> buffers(slot.sizes.size());
   std::ranges::transform(slot.sizes, buffers.begin(), Buffer::allocate);
   transfer(::preadv, "cannot read its file", file_, buffers, slot.offset);
   if (checksum_of(buffers) != slot.checksum) fail(Errc::corrupt, "its disk gave back other bytes");
-  free(slot);
   return buffers;
 }
 

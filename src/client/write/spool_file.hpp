@@ -11,7 +11,7 @@
 
 namespace cairn::client {
 
-/// Nothing is synced, as nothing is read after a crash. For one thread at a time.
+/// Nothing is synced, as nothing is read after a crash. For one thread at a time, but another may read.
 ///
 /// The processes that use a folder share its limit through locks on byte ranges of the folder itself. The
 /// kernel keeps those, and drops them with their process.
@@ -30,8 +30,8 @@ class SpoolFile {
   /// Each buffer is from Buffer::allocate, and their pages together fit a slot. Empty if the host's limit is
   /// reached. Throws IoError.
   std::optional<Slot> write(const std::vector<Buffer>& buffers);
-  /// Frees the slot. Throws IoError, or Corrupt if the bytes are not those that were written.
-  std::vector<Buffer> read(const Slot& slot);
+  /// Throws IoError, or Corrupt if the bytes are not those that were written.
+  std::vector<Buffer> read(const Slot& slot) const;
   void free(const Slot& slot) { free_.push_back(slot.offset); }
   std::uint64_t limit() const { return limit_; }
 

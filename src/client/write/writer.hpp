@@ -113,6 +113,8 @@ class Writer {
   const std::string name_;
   std::stop_source stop_;     ///< Ends the writing: a verdict, an abort or a failure.
   std::stop_source leaving_;  ///< Ends the wait for an outcome too.
+  BlockDigest digest_{context_};
+  mutable Loans loans_{context_, stop_.get_token()};
   std::optional<Home::Seat> seat_;
   std::shared_ptr<Gauge> gauge_;
   TxnId txn_ = TxnId::none;
@@ -121,8 +123,6 @@ class Writer {
   const bool spools_;
   Clock::duration turn_wait_{0};
   PutQueue intake_;
-  BlockDigest digest_{context_};
-  mutable Loans loans_{context_, stop_.get_token()};
   std::optional<BaseIndex> base_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::optional<Reuse> reuse_;

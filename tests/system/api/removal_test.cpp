@@ -3,7 +3,9 @@
 
 #include "api.hpp"
 #include "client/api/removal.hpp"
+#include "client/api/run_handle.hpp"
 #include "client/cluster/poll.hpp"
+#include "client/tiers/walk.hpp"
 
 namespace {
 
@@ -22,6 +24,16 @@ class Removal : public Api {
     ASSERT_TRUE(cairn::client::poll(3min, [&] { return cairn::attempt(remove).ok(); }));
   }
 };
+
+TEST_F(Removal, AWalkDoesNotTakeTheNewRunsVersionForItsOwn) {
+  save_step(another_job(), 1, "old");
+  cairn::client::Context& context = *cairn::client::RunHandle::of(run).context;
+  const auto record = context.ask(cairn::commit::query::Open{run_name(), 1}).records.at(0);
+  remove_run();
+  save_step(another_job(), 1, "new");
+  ASSERT_EQ(run.newest(), 1);
+  EXPECT_THROW(cairn::client::check_not_pruned(context, record), cairn::NotFound);
+}
 
 TEST_F(Removal, WhatAStoreHasOpenedOfADeletedRunDoesNotContinueTheNewOne) {
   save_step(another_job(), 500, "old");

@@ -1,6 +1,7 @@
 #include "format/frame.hpp"
 
 #include <gtest/gtest.h>
+#include <sys/mman.h>
 
 #include <algorithm>
 #include <cfenv>
@@ -79,6 +80,27 @@ TEST(FramePlan, FramesHoldWholeSlices) {
   EXPECT_EQ(plan(Type::f64, {7, 20, 20, 20}), (Expected{4 * 64000, 20, 20}));
   EXPECT_EQ(plan(Type::f64, {500, 500, 500}), (Expected{65 * 4000, 500, 0}));
   EXPECT_EQ(plan(Type::f64, {2, 0, UINT64_MAX}), (Expected{262144, 0, 0}));
+}
+
+TEST_F(Frame, BytesThatChangeMeanwhileSpoilNoOthers) {
+  constexpr std::size_t size = 128 << 10, ghosts = 512;
+  // The second mapping stands for a network card, of whose writes the program knows nothing.
+  auto* const cells =
+      static_cast<char*>(mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0));
+  auto* const same = static_cast<char*>(mremap(cells, 0, size, MREMAP_MAYMOVE));
+  ASSERT_NE(same, MAP_FAILED);
+  for (std::size_t at = 0; at < size; ++at)
+    cells[at] = static_cast<char>(mix(at % ghosts + at / (size / 2) * ghosts));
+  {
+    const std::jthread exchange([&](const std::stop_token& stop) {
+      for (std::size_t turn = 0; !stop.stop_requested(); ++turn)
+        std::copy_n(same + ghosts + turn % 2 * (size / 2), ghosts, static_cast<volatile char*>(same));
+    });
+    const std::string_view raw(cells, size);
+    for (int round = 0; round < 300; ++round)
+      ASSERT_TRUE(decode(encode(raw, {}, Effort::fast)).substr(ghosts) == raw.substr(ghosts));
+  }
+  for (char* mapping : {cells, same}) munmap(mapping, size);
 }
 
 TEST_F(Frame, ComplexNumbersShrinkAsTheirPartsDo) {
