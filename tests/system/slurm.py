@@ -10,7 +10,7 @@ import tempfile
 from collections.abc import Iterator
 from pathlib import Path
 
-from faults.cluster import BIN, Command, wait_for
+from faults.cluster import BIN, NO_SLURM, Command, wait_for
 
 NODES = ["n0", "n1", "n2", "n3"]
 CORES = 4  # What each node claims to have.
@@ -28,7 +28,7 @@ class Slurm:
         self.work.mkdir()
         self.env = {name: value for name, value in env.items() if not name.startswith(("SLURM", "SBATCH"))}
         self.env |= OPEN_MPI | {"SLURM_CONF": str(folder / "slurm.conf"), "TMPDIR": str(folder),
-                                "PATH": f"{BIN}:{env['PATH']}:/usr/sbin"}
+                                "PATH": f"{BIN}:{env['PATH'].replace(NO_SLURM, '')}:/usr/sbin"}
         # The daemons can be kept to one address only if it is that of the host's name: loopback on Debian.
         self.address = socket.gethostbyname(socket.gethostname())
         self.daemons: list[subprocess.Popen[bytes]] = []

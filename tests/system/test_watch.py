@@ -19,7 +19,7 @@ def test_it_follows_through_a_failover_and_an_outage(cluster: Cluster) -> None:
     put(cluster, "run", 1, 10, "--step", 100)
     assert json.loads(next_line(watch))["step"] == 100
     cluster.kill(cluster.coordinator())
-    put(cluster, "run", 2, 10, "--step", 200)
+    put(cluster, "run", 2, 10, "--history", "trust")
     assert json.loads(next_line(watch))["version"] == 2
 
     cluster.down()
@@ -27,7 +27,7 @@ def test_it_follows_through_a_failover_and_an_outage(cluster: Cluster) -> None:
     assert cluster.run("watch", "run", "--timeout", "1s", code=UNAVAILABLE).out == b""
     assert time.monotonic() - began < 30, "it waited for the default timeout"
     cluster.up()
-    put(cluster, "run", 5, 10, "--step", 500)
+    put(cluster, "run", 5, 10)
     assert json.loads(watch.finish().out)["version"] == 5
 
 

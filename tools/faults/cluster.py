@@ -17,6 +17,7 @@ T = TypeVar("T")
 
 ROOT = Path(__file__).resolve().parents[2]
 BIN = Path(os.environ.get("CAIRN_BUILD", ROOT / "build")).resolve() / "bin"
+NO_SLURM = f"{ROOT}/tools/faults/no-slurm:"
 PATIENCE_S = 180.0  # Enough for two busy cores under a sanitizer.
 CRASH = re.compile(r"(ERROR|WARNING|FATAL): \w+Sanitizer|runtime error:|broken invariant|terminate called")
 
@@ -117,7 +118,8 @@ class Cluster:
     def __init__(self, folder: Path):
         self.dir = folder
         # `cairn rm` must not ask the host's own Slurm about a test's jobs.
-        self.env = {**os.environ, "CAIRN_CONFIG": str(folder / "client.toml"), "SLURM_CONF": os.devnull}
+        self.env = {**os.environ, "CAIRN_CONFIG": str(folder / "client.toml"), "SLURM_CONF": os.devnull,
+                    "PATH": NO_SLURM + os.environ["PATH"]}
         self.commands: list[Command] = []
         self.started: dict[str, subprocess.Popen[bytes]] = {}
         Cluster.open.add(self)  # Last, since a signal's handler may look at any moment.

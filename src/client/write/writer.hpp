@@ -120,19 +120,19 @@ class Writer {
   TxnId txn_ = TxnId::none;
   std::uint32_t nonce_ = 0;
   bool drain_lags_ = false;
+  bool streaming_ = false;
   const bool spools_;
   Clock::duration turn_wait_{0};
   PutQueue intake_;
   std::optional<BaseIndex> base_;
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::optional<Reuse> reuse_;
+  DeviceCopy device_;
   std::atomic<bool> committing_ = false;
   std::atomic<bool> in_background_;  ///< A guess, until commit is called.
   std::atomic<bool> borrows_ = false;
   mutable std::atomic<bool> awaited_ = false;
   mutable std::atomic<bool> unsettled_ = false;
-  DeviceCopy device_;
-  bool streaming_ = false;
   bool asked_host_turn_ = false;
   bool handed_in_ = false;
   std::atomic<bool> replaced_ = false;  ///< The version has committed with another process as this rank.

@@ -24,7 +24,7 @@ struct OpenVersion {
   std::optional<std::pair<MeetingId, std::uint32_t>> ticket;   ///< Likewise.
   std::set<std::uint64_t> roots;        ///< Those that all its ranks have named, if any has.
   std::set<CredentialId> callers;       ///< Of its ranks.
-  std::optional<Report> judged;         ///< A rank's, if the version must continue the run's history.
+  std::optional<Report> judged;         ///< A rank's, by which its history is checked again.
   std::optional<std::uint32_t> reader;  ///< The lowest rank that has named a source.
 
   std::vector<std::uint64_t> stored_by_rank;  ///< See Writing::stored.
@@ -66,6 +66,7 @@ struct OpenVersion {
   Millis build_at{0};
   bool tried_early = false;  ///< To build its index before all ranks had finished.
   bool built_early = false;  ///< The build was done before they had.
+  bool awaits_poll = false;  ///< Nothing but `poll` stands in the way of its commit.
   HoldingSet last_holdings;  ///< See Receipt.
   std::vector<Holding> holdings;
   std::uint64_t damages = 0;  ///< The roster's count, as of which the holdings are true.
@@ -75,9 +76,8 @@ struct OpenVersion {
   Loan loan;
   NodeSessions::Poll poll;  ///< Begun after its ranks had finished.
   std::optional<Millis> polled_at;
-  bool awaits_poll = false;  ///< Nothing else stands in the way of its commit.
-  Status trouble;            ///< Why it is finished but cannot commit.
-  Millis stuck{0};           ///< For how long.
+  Status trouble;   ///< Why it is finished but cannot commit.
+  Millis stuck{0};  ///< For how long.
 
   std::uint64_t room() const { return ranks.room() + index_room; }
   bool grew_within(Millis time, Millis now) const {
