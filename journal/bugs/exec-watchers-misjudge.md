@@ -18,5 +18,6 @@ A second tester then found twenty more ways, most of them in programs that 0.5.0
 | A run with only an unfit version | The late write was killed, or `chk.b` was taken for late | The next job starts afresh; the sign's rank is never late at once |
 | A requeued job that never got further | The fix above dropped any smaller checkpoint | Statuses from 64 are trusted, and others save it unfit |
 | `chk.new` saved late, a lock file giving no sign, an output opened first, steady writing or a child's `rm` stopping the job | Guesses that were too wide | Each was narrowed |
+| A half that had outgrown the last, a temporary name as the restart point, and no commit after a rename | Size proves nothing; only late renames taught; the wait forgot the signs | `MPI_Abort` always marks; timely renames teach too; signs are kept |
 
-Two stay, as no rule was found that tells them from a loss. A first `--match` that no restart reads looks like CP2K reading only its guess. Ranks that take turns at whole checkpoints, with the first two under 2 s apart, look like waves.
+A rank that writes fewer files than last time holds the commit until a meeting, with a warning. A side file is copied at the commit, so it can be of a later step, as in 0.5.0. Two more stay, as no rule was found that tells them from a loss. A first `--match` that no restart reads looks like CP2K reading only its guess. Ranks that take turns at whole checkpoints, with the first two under 2 s apart, look like waves.

@@ -133,10 +133,11 @@ def test_a_restart_can_delete_the_older_checkpoint(site: Site, is_pruned: bool) 
 
 @pytest.mark.parametrize("cells", [".", "cells"])
 def test_a_restart_follows_a_link_that_has_gone_back(site: Site, cells: str) -> None:
-    site.exec(1, FLAGS, *CASES, "links_the_latest", cells)
+    flags = ["--match", "chk*", "--end", "[dl]*"]  # That names the link too.
+    site.exec(1, flags, *CASES, "links_the_latest", cells)
     (site.folder / "latest").unlink()
     (site.folder / "latest").symlink_to("chk.2")
-    site.exec(1, FLAGS, *CASES, "links_the_latest", cells)
+    site.exec(1, flags, *CASES, "links_the_latest", cells)
     assert list(site.files(2).values()) == [b"2"]
 
 

@@ -29,9 +29,9 @@ def await_point(site: Site, point: str) -> None:
     wait_for(point, (site.folder / f"{point}.reached").exists)
 
 
-def hold_until_saved(site: Site) -> None:
+def hold_until_saved(site: Site, version: int = 1) -> None:
     def meanwhile() -> None:
-        wait_for("the first version", site.saved)
+        wait_for("the version", lambda: version in site.saved())
         let_pass(site, "saved")
 
     site.meanwhile = meanwhile
@@ -119,9 +119,15 @@ def test_a_file_that_a_prune_has_taken_is_not_there(site: Site) -> None:
 
 
 @pytest.mark.parametrize(("status", "fit"), [(9, [1]), (99, [1, 2])])
-def test_a_file_that_has_shrunk_is_unfit_after_a_failure(site: Site, status: int, fit: list[int]) -> None:
+def test_a_closed_file_is_unfit_after_a_failure(site: Site, status: int, fit: list[int]) -> None:
     site.exec(1, ["--match", "chk", "--end", "chk"], *CASES, "closes_half_and_aborts", status, succeeds=False)
     assert (site.saved(), site.fit(), site.code) == ([1, 2], fit, status)
+
+
+def test_the_watchers_wait_for_a_rename_that_has_come_before(site: Site) -> None:
+    hold_until_saved(site, 2)
+    site.exec(2, ["--match", "chk*", "--end", "chk.tmp/*"], *CASES, "renames_slowly")
+    assert site.saved() == [1, 2] and sorted(site.files(2)) == ["chk.2/0", "chk.2/1"]
 
 
 def test_a_rank_that_fails_is_not_idle(site: Site) -> None:

@@ -110,7 +110,10 @@ std::optional<std::string> Watcher::save_before_exit(int status, Millis patience
           has_ended_checkpoint(job) || (status == 0 && (job.draft->has_bytes() || job.some_unsaved));
       const bool is_settled = !is_unsaved && (status != 0 || last_meeting_ > asked);
       // Higher ones ask for the job to be requeued, as 75, 85 and 99 do.
-      job.is_failing = status != 0 && (status < 64 || status == 255);
+      const bool fails = status != 0 && (status < 64 || status == 255);
+      job.failure = !fails                                          ? Failure::none
+                    : call_.load() == std::string_view("MPI_Abort") ? Failure::aborts
+                                                                    : Failure::exits;
       job.is_leaving = !is_settled && !is_over && !all_leave && !job.stubs.has(Mark::left, 0);
       if (!job.is_leaving) {
         if (has_left_ = exit_ != Exit::begins && exit_ != Exit::if_possible; has_left_)

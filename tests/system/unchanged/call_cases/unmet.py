@@ -129,6 +129,18 @@ def late_end_of_note() -> None:
 
 
 @case
+def renames_slowly() -> None:
+    for step in 1, 2:
+        os.makedirs("chk.tmp", exist_ok=True)
+        Path(f"chk.tmp/{WORLD.rank}").write_text("part")
+        WORLD.gather(None)
+        if WORLD.rank == 0:
+            time.sleep(3 * (step - 1))  # The watchers come meanwhile.
+            os.rename("chk.tmp", f"chk.{step}")
+        WORLD.Barrier() if step == 1 else compute("saved")
+
+
+@case
 def withdraws() -> None:
     Path("chk").write_text("bad")
     sign()
@@ -185,7 +197,7 @@ def reads_a_pruned_file() -> None:
 
 @case
 def closes_half_and_aborts() -> None:
-    for text in "whole", "half":
+    for text in "whole", "the longer half":
         WORLD.Barrier()
         Path("chk").write_text(text)
     WORLD.Abort(int(sys.argv[2]))
