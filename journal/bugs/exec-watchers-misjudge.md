@@ -20,4 +20,4 @@ A second tester then found twenty more ways, most of them in programs that 0.5.0
 | `chk.new` saved late, a lock file giving no sign, an output opened first, steady writing or a child's `rm` stopping the job | Guesses that were too wide | Each was narrowed |
 | A half that had outgrown the last, a temporary name as the restart point, and no commit after a rename | Size proves nothing; only late renames taught; the wait forgot the signs | `MPI_Abort` always marks; timely renames teach too; signs are kept |
 
-A rank that writes fewer files than last time holds the commit until a meeting, with a warning. A side file is copied at the commit, so it can be of a later step, as in 0.5.0. Two more stay, as no rule was found that tells them from a loss. A first `--match` that no restart reads looks like CP2K reading only its guess. Ranks that take turns at whole checkpoints, with the first two under 2 s apart, look like waves.
+A rank that writes fewer files than last time holds the commit until a meeting, with a warning. A side file is copied at the commit, so it can be of a later step, as in 0.5.0. Two more stay, as no rule was found that tells them from a loss. A first `--match` that no restart reads looks like CP2K reading only its guess. Ranks that take turns at whole checkpoints, from rank 0 and with the first two under 2 s apart, look like waves.

@@ -1,6 +1,8 @@
 """A program is no worse off under `cairn exec`. See customs.py and folders.py in unchanged/call_cases."""
 
+import os
 import shutil
+import struct
 import sys
 from pathlib import Path
 
@@ -25,7 +27,7 @@ def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
     ("written_over_by_all", [1, 2]), ("reserved", [1]), ("seeks_in_a_shared_stream", [1]),
     ("keeps_errno", [1]), ("many_files", [1]), ("deleted_file_is_let_go", [1]),
     ("barrier_in_unlike_threads", [1]), ("deletes_its_marker_first", [1]),
-    ("reads_a_replaced_file", [1, 2]), ("holds_a_lock_file", [1])])
+    ("reads_a_replaced_file", [1, 2]), ("holds_a_lock_file", [1]), ("writers_rotate", [1, 2])])
 def test_a_correct_program_is_saved(site: Site, tmp_path: Path, case: str, fit: list[int]) -> None:
     Site(site.cluster, site.run, tmp_path / "plain").launch(2, *CASES, case)
     site.exec(2, FLAGS, *CASES, case)
@@ -160,6 +162,17 @@ def test_a_restart_opens_nothing_to_others(site: Site) -> None:
     site.exec(1, flags, *CASES, "private_folders")
     shutil.rmtree(site.folder / "out")
     assert "['0o710', '0o700', '0o640']" in site.exec(1, flags, *CASES, "private_folders")
+
+
+def test_a_restart_opens_no_mask(site: Site) -> None:
+    (note := site.folder / "note").write_text("1")
+    site.exec(1, [*FLAGS, "--also", "note"], *CASES, "one_checkpoint")
+    note.write_text("2")
+    entries = [(1, 6, -1), (2, 4, os.getuid()), (4, 0, -1), (16, 0, -1), (32, 0, -1)]  # An empty mask.
+    acl = struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    os.setxattr(note, "system.posix_acl_access", acl)
+    site.exec(1, [*FLAGS, "--also", "note"], *CASES, "only_restarts")
+    assert note.read_text() == "1" and "system.posix_acl_access" not in os.listxattr(note)
 
 
 def test_flags_that_would_mislead_are_refused(site: Site) -> None:

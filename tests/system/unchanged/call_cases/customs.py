@@ -215,3 +215,12 @@ def holds_a_lock_file() -> None:
 def opens_its_output_first() -> None:
     with open("chk.next", "w") as file:
         file.write(Path("chk").read_text())
+
+
+@case
+def writers_rotate() -> None:
+    for rank in 1, 0:
+        if WORLD.rank == rank:
+            for name in "chk", "done":
+                Path(name).write_text(str(rank))
+        WORLD.Barrier()
