@@ -8,3 +8,4 @@
 - **Left:** Copies that 0.5.0 made lack the field. Own IDs that run 1, 2, 3 look like the store's, so such a run is rewound.
 - **Second cases,** by a tester (a model) of the fix: `--keep-last 2` kept only a copy and its original, so one mark left nothing. They now count as one. And a look at the original from before the rewind let the old job go on; only a restore into its own folder does now. See `ACopyAndItsOriginal*` and `AnEarlierLook*`.
   Marking the abandoned copy of a mistyped rewind made a whole chain of bases unfit, so a mark goes up only from a copy on the line: `AnAbandonedCopyIsUnfitAlone`.
+  Counting them as one also where a short line is filled up was wrong: it kept a blown-up version, and `rewind-in-a-batch-job-keeps-the-line` failed again.

@@ -407,6 +407,7 @@ TEST_F(Lines, ALookAloneDoesNotCostTheStepBeforeABranch) {
 TEST_F(Lines, ACopyAndItsOriginalAreOneOfTheLastVersions) {
   rewind(4, 2);
   EXPECT_THAT(beyond_last(2), ElementsAre(3));
+  EXPECT_THAT(beyond_last(3), ElementsAre(3));
 }
 
 TEST_F(Lines, AnEarlierLookAtTheOriginalDoesNotUndoARewind) {
