@@ -407,6 +407,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Nodes, disks and the network
 
+- [A retired host came back as a rack of its own](host-added-again-loses-its-rack.md)
 - [A repeated `cairn add` ignored its flags](add-again-ignores-its-flags.md)
 - [An added node took an HTTP port that nobody had reserved](add-takes-an-unreserved-port.md)
 - [A log that nobody read stopped the cluster](blocked-log-stops-cluster.md)

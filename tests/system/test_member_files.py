@@ -8,7 +8,7 @@ from typing import Any
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import REFUSED, Start
+from support import INVALID, REFUSED, Start
 from test_members import admin, numbers, other_address
 from trees import ACCESS_LIST, access_list
 
@@ -92,3 +92,10 @@ def test_up_spares_a_retired_nodes_folder_that_another_uses(cluster: Cluster) ->
     admin(cluster, "add", other_address(cluster, 1), "--folder", cluster.dir / "node-4")
     cluster.up()
     assert (cluster.dir / "node-4/node-5/map").exists() and numbers(cluster) == [0, 1, 2, 3, 5]
+
+
+def test_a_retired_host_that_is_added_again_needs_its_rack(cluster: Cluster) -> None:
+    admin(cluster, "add", other_address(cluster, 0), "--rack", "a")
+    admin(cluster, "add", last := other_address(cluster, 1), "--rack", "b")
+    admin(cluster, "retire", 5)
+    assert "--rack" in admin(cluster, "add", last, code=INVALID)

@@ -55,7 +55,8 @@ NodeConfig described_node(const Arguments& arguments, const ClusterConfig& confi
   node.http_port = like.http_port == 0 ? like.http_port : paired_http_port(config, node.address);
   node.host = arguments.text("--host").value_or("");
   node.rack = arguments.text("--rack").value_or(replaces ? like.rack : "");
-  if (node.rack.empty() && !like.rack.empty() && config.nodes.back().address != node.address)
+  const bool repeats = config.nodes.back().address == node.address && !config.nodes.back().retired;
+  if (node.rack.empty() && !like.rack.empty() && !repeats)
     fail(Errc::invalid, "the other nodes name their racks, so give this one's with --rack");
   return node;
 }
