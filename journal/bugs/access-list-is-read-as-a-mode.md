@@ -9,3 +9,14 @@
 - **A wrong step.** The first draft changed a program's group in order to keep its set-group-ID bit. `test_a_program_does_not_come_to_run_as_its_restorer` forbids that. The bit is now set last, and only if the owner or group came out as saved.
 - **Tests.** `test_an_edit_keeps_who_may_read_the_files`, `test_a_block_has_the_access_list_of_the_file_it_replaces`, `test_one_whom_a_saved_list_shut_out_stays_out`.
 - **Cost.** `save` asks for the list of every file that is not private, which is one more system call for a file of mode 644.
+
+## A second tester (a model) broke it in four ways
+
+| How | Mend |
+|---|---|
+| One read-only guest in a project's list took the group's right to write, since any named user might be a member. That was new | A named user who may read narrows the group only if this host knows them as its member |
+| A saved file from which `setfacl -b` had removed a guest inherited that guest again | It gets the list of the file that it replaces, or none, as a block does |
+| `save` failed without `/proc`. That was new | Only a path beyond `PATH_MAX` goes through `/proc` |
+| A directory archive took the mask of `.Uploads` for a wish to share with the group | It uses `mode_within` |
+
+The tests are `test_a_restore_in_a_projects_folder_changes_no_rights` and `test_a_list_for_one_user_opens_no_archive_to_the_group`. The case without `/proc` was checked only by the tester's script.

@@ -9,3 +9,4 @@
 - **Tests.** `test_on_old_disks_credentials_wait_for_the_archive` and `test_after_a_recovery_from_a_backup_credentials_wait_for_the_owner`. `Site.CredentialsOfAnEarlierReleaseGoToTheArchiveToo` now expects the flag.
 - **Cost.** After a restart of all nodes in an outage of the archive, only the owner reads by ID. A recovery takes one more command. `Grant` has a new last field.
 - **Left.** `recover --without-archive` is the owner's word that the disks are current, and so it vouches for the credentials too.
+- **What the first fix broke.** A second tester (a model) found that homes dropped a waiting job's reports, so after a lease its version was aborted and its run was free. Reports now pass, and the coordinator, which reads none before the comparison anyway, turns away those that still wait: `test_a_job_whose_credential_waits_for_the_archive_keeps_its_version`. The metrics had also gone dark for a waiting monitor, and its `status` showed no runs without saying why.

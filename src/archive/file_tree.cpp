@@ -11,6 +11,7 @@
 
 #include "archive/names.hpp"
 #include "base/crc32c.hpp"
+#include "base/file_rights.hpp"
 #include "base/ids.hpp"
 #include "base/result.hpp"
 
@@ -291,7 +292,10 @@ unsigned FileTree::shared_mode() const {
   check(::fstatat(root_.get(), std::string(uploads_folder).c_str(), &status, 0) == 0, "examine", path_,
         uploads_folder);
   // Release 0.2.0 left the mode to the umask, so one that lets everybody in shows no wish to share.
-  return status.st_mode & ((status.st_mode & S_IRWXO) != 0 ? S_IRWXU : S_IRWXU | S_IRWXG);
+  const unsigned wished = (status.st_mode & S_IRWXO) != 0 ? S_IRWXU : S_IRWXU | S_IRWXG;
+  const auto mode = mode_within(path_ / uploads_folder, status.st_mode & wished);
+  check(mode.has_value(), "examine", path_, uploads_folder);
+  return *mode;
 }
 
 Descriptor FileTree::make_folder(const std::string& folder) const {

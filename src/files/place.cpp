@@ -167,7 +167,8 @@ void place(const std::vector<Entry>& entries, Folder tree, Folder target,
     } else if (folder_there) {
       moves.push_back({&entry, AT_REMOVEDIR});
     } else {
-      if (entry.was_put() && there && S_ISREG(there->st_mode)) take_rights(tree, target, entry.path);
+      if ((entry.was_put() || entry.kind == Kind::file) && there && S_ISREG(there->st_mode))
+        take_rights(tree, target, entry);
       moves.push_back({&entry, there && entry.kind == Kind::folder ? std::optional(0) : std::nullopt});
     }
   }

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <climits>
 
 #include "base/file_rights.hpp"
 
@@ -16,7 +17,10 @@ std::array<timespec, 2> times_of(const Properties& saved) {
   return {timespec{0, UTIME_NOW}, timespec{saved.modified.seconds, saved.modified.nanoseconds}};
 }
 
-std::string name_through_proc(Folder& folder, std::string_view path) {
+/// The calls for access lists take no open folder, and a tree can be deeper than any path.
+std::string name_for_lists(Folder& folder, std::string_view path) {
+  if (std::string whole = join(folder.path(), path.empty() ? "." : path); whole.size() < PATH_MAX)
+    return whole;
   const Place place = folder.locate(path);
   return fmt::format("/proc/self/fd/{}/{}", place.folder, place.name);
 }
@@ -29,13 +33,16 @@ unsigned first_mode(const Entry& entry) {
 }
 
 unsigned mode_to_save(Folder& folder, const std::string& path, unsigned mode) {
-  const auto plain = plain_mode(name_through_proc(folder, path), mode);
+  const auto plain = plain_mode(name_for_lists(folder, path), mode);
   folder.check(plain ? 0 : -1, "read the access list of", path);
   return *plain;
 }
 
-void take_rights(Folder& folder, Folder& replaced, std::string_view path) {
-  const bool copied = copy_rights(name_through_proc(replaced, path), folder.open(path, O_RDONLY));
+void take_rights(Folder& folder, Folder& replaced, const Entry& entry) {
+  const std::string& path = entry.path;
+  const std::string old = name_for_lists(replaced, path);
+  const bool copied = entry.was_put() ? copy_rights(old, folder.open(path, O_RDONLY))
+                                      : copy_list(old, name_for_lists(folder, path));
   replaced.check(copied ? 0 : -1, "keep the rights of", path);
 }
 

@@ -13,8 +13,8 @@ unsigned first_mode(const Entry& entry);
 /// The permission bits of `mode`, less those that the file's access list denies to someone.
 unsigned mode_to_save(Folder& folder, const std::string& path, unsigned mode);
 
-/// Gives a file the rights of the one that it will replace.
-void take_rights(Folder& folder, Folder& replaced, std::string_view path);
+/// Gives a file the rights of the one that it will replace. A saved one keeps its own mode.
+void take_rights(Folder& folder, Folder& replaced, const Entry& entry);
 
 /// Changes a mode without following a link. Fails for what another user owns.
 bool try_set_mode(Folder& folder, std::string_view path, unsigned mode);

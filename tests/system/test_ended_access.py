@@ -3,12 +3,13 @@
 import contextlib
 import json
 import shutil
+import time
 from pathlib import Path
 
 import pytest
 from faults.client import Client, Job
 from faults.cluster import Cluster, copy_tree, wait_for
-from support import REFUSED, UNAVAILABLE, KiB, Start, content, put, start_rank, succeed, wait_state
+from support import REFUSED, UNAVAILABLE, KiB, Start, commit, content, put, start_rank, succeed, wait_state
 from test_cold_start import NODES, cluster, start_without_archive
 from test_security import issue
 from trees import restorers
@@ -110,6 +111,7 @@ def test_after_a_recovery_from_a_backup_credentials_wait_for_the_owner(cluster: 
     assert all(word in recovered.text + recovered.err for word in ('"ada"', '"cy"', "credential confirm"))
 
     assert set(listed(cluster).values()) == {"waiting"}
+    wait_for("the reason", lambda: "credential confirm" in cluster.run("status", *bob, code=None).text)
     for words in ["get", "r", "1", "data"], ["ls"], ["mark", "r", "1", "unfit"], ["credential", "confirm"]:
         cluster.run(*words, *ada, "--timeout", "1s", code=UNAVAILABLE)
     put(cluster, "r", 2, KiB, *ada, "--timeout", "2s", code=UNAVAILABLE)
@@ -132,7 +134,7 @@ def test_a_halted_cluster_names_no_run(cluster: Cluster) -> None:
     assert "merger" not in str(cluster.wait_status("the halt", lambda now: "behind the archive" in str(now)))
 
 
-@pytest.mark.parametrize("way", ["restore", "attempt"])
+@pytest.mark.parametrize("way", ["restore", "attempt", "clash"])
 def test_the_log_names_a_colleague_who_aborts_under_the_same_token(cluster: Cluster, way: str) -> None:
     ada, bob = (issue(cluster, name, "--access", "write", "--run", "r") for name in ("ada", "bob"))
     start_rank(cluster, "r", 2, 0, 2, *ada, job="j")
@@ -140,6 +142,26 @@ def test_the_log_names_a_colleague_who_aborts_under_the_same_token(cluster: Clus
     if way == "restore":
         restorers(cluster, "r", 1, cluster.dir / "out", *bob)
     else:
-        start_rank(cluster, "r", 2, 0, 2, "--attempt", 1, *bob, job="j")
+        start_rank(cluster, "r", 2, 0, 2, "--attempt", int(way == "attempt"), *bob, job="j")
     wait_for("its trace", lambda: any((entry["action"], entry["credential"]) == ("aborted", "bob")
                                       for entry in cluster.json("log", "r")), 60)
+
+
+def test_a_job_whose_credential_waits_for_the_archive_keeps_its_version(cluster: Cluster,
+                                                                        tmp_path: Path) -> None:
+    ada = issue(cluster, "ada", "--access", "write", "--run", "r")
+    with contextlib.closing(Job("r", "ada's", [Client(ada[1], timeout_s=180)])) as job:
+        succeed(job.step("restart") + job.step("begin", version=2))
+        cluster.kill(*NODES)
+        start_without_archive(cluster, tmp_path)
+        time.sleep(14)  # Longer than a lease.
+        (tmp_path / "away").rename(tmp_path / "archive")
+        succeed(job.step("put", version=2, sizes={"key": 100}) + commit(job, 2))
+
+
+def test_revoking_spares_what_another_key_of_an_issued_name_issued(cluster: Cluster) -> None:
+    issue(cluster, "bob", *ADMIN, *issue(cluster, "ada", *ADMIN))[1].unlink()
+    cluster.run("credential", "revoke", "bob")
+    issue(cluster, "user", *READER, *issue(cluster, "bob", *ADMIN))
+    cluster.run("credential", "revoke", "ada")
+    assert listed(cluster)["user"] == "valid"

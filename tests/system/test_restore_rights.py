@@ -115,3 +115,14 @@ def test_a_sticky_folder_is_refused_before_anything_moves(shared: Cluster, run: 
     assert restore_unprivileged(shared, run, 1, state, "--extra", "move").returncode == INVALID
     assert (state / "a").read_bytes() == b"2" and not markers(state)
     cairn(shared, "restore", run, 1, state, "--extra", "move")
+
+
+def test_a_restore_in_a_projects_folder_changes_no_rights(shared: Cluster, run: str, tmp_path: Path) -> None:
+    tree = write(tmp_path / "tree", {"not for the guest": 1})
+    (tree / "not for the guest").chmod(0o640)
+    os.setxattr(tree, "system.posix_acl_default", access_list(named=5, group=7, owner=7))
+    shared_list = os.getxattr(write(tree, {"shared": 1}) / "shared", ACCESS_LIST)
+    cairn(shared, "save", run, 1, tree)
+    cairn(shared, "restore", run, 1, tree)
+    assert os.getxattr(tree / "shared", ACCESS_LIST) == shared_list and rights(tree / "shared")[1] == 0o660
+    assert ACCESS_LIST not in os.listxattr(tree / "not for the guest")

@@ -21,6 +21,7 @@ from faults.client import Client, Job
 from faults.cluster import BIN, Cluster, wait_for
 from support import (INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, KiB, MiB, Start, block, check, commit, content,
                      file_stats, put, succeed)
+from trees import ACCESS_LIST, access_list
 
 
 def issue(cluster: Cluster, name: str, *flags: object) -> tuple[str, Path]:
@@ -125,6 +126,14 @@ def test_a_directory_archive_is_private_until_it_is_shared(start: Start, tmp_pat
     put(cluster, "r", 2, KiB)
     cluster.run("persist", "r", 2)
     assert modes() == {0o040}
+
+
+def test_a_list_for_one_user_opens_no_archive_to_the_group(start: Start, tmp_path: Path) -> None:
+    cluster = start("--nodes", 4, "--archive", archive := tmp_path / "archive")
+    os.setxattr(archive / ".Uploads", ACCESS_LIST, access_list(named=5, group=0, owner=7))
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    assert {path.stat().st_mode & 0o077 for path in archive.glob("data/**/*")} == {0}
 
 
 def test_a_reader_reads_until_its_credential_expires(shared: Cluster, run: str) -> None:

@@ -22,8 +22,8 @@ Answer vouch(const Ledger& ledger, const query::Vouch& query, bool uncompared);
 void save_grant(Ledger& ledger, Grant grant);
 /// Returns the names of those that waited.
 std::vector<std::string> confirm(Ledger& ledger, const query::Confirm& query);
-/// Also revokes what was issued under its name, by an earlier key too, and what those issued in turn, except
-/// for the caller and what it issued.
+/// Also revokes what it and earlier keys of its name issued, and what those did in turn, except for the
+/// caller and what it issued.
 Answer revoke(Ledger& ledger, const query::Revoke& query, CredentialId caller);
 
 }  // namespace cairn::commit

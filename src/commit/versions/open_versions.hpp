@@ -140,7 +140,8 @@ class OpenVersions {
   /// These record the outcome, tell the ranks, and destroy the OpenVersion.
   void abort(TxnId txn, Errc code, std::string_view reason);
   /// For a call under the version's own token. It is logged unless the caller is one of its writers.
-  void abort_for(CredentialId caller, const Actor& by, TxnId txn, const std::string& reason);
+  void abort_for(CredentialId caller, const Actor& by, TxnId txn, const std::string& reason,
+                 Errc code = Errc::aborted);
   void commit(TxnId txn);
 
  private:

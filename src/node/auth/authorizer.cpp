@@ -208,7 +208,6 @@ void Authorizer::authenticate(std::string_view secret, const Callback<Grant>& do
     done(attempt([&] {
       const auto grant = vouchers_.grant(id);
       if (!grant) raise({Errc::unavailable, fetched.message});
-      grant->demand_confirmed();
       return *grant;
     }));
   };

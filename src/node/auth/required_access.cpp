@@ -78,11 +78,11 @@ RequiredAccess demand_of(std::uint16_t type) {
     case GetStatus::type:
     case GetMap::type:
     case GetAuthority::type:
-    case commit::Ask::type:  // The coordinator judges it.
-      return {.access = Access::read, .confirmed = false};
-    // The gate looks inside the rest.
-    case ListHeld::type:
+    // The coordinator judges these two.
+    case commit::Ask::type:
     case commit::ReportNotice::type:
+      return {.access = Access::read, .confirmed = false};
+    case ListHeld::type:  // Its answer is filtered.
       return {Access::read};
     case PutKeys::type:
       return {Access::write};
