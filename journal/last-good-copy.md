@@ -18,7 +18,8 @@ Reading every version would double the archive's traffic. So only two things are
 - Comparing S3's stored checksum was rejected: it tells what was uploaded, not what the server has now.
 
 **What has been evicted of a run's only fit version, before the others are deleted.** A rule that prunes in the step in which a version is persisted reads nothing, as that version is still buffered.
-That leaves a gap: what it borrows from an evicted base is not read then. Closing it would read the whole base for each checkpoint.
+What it borrows from an evicted base was at first not read, since that seemed to cost the whole base for each checkpoint. A tester (a model) lost a run so, and saw that the read is needed only
+when a version goes that shares nothing with it (`bugs/kept-versions-share-a-rotten-pack.md`).
 
 A job whose buffer holds two versions needs neither read. One whose buffer holds fewer reads each checkpoint back while the next one waits.
 

@@ -245,6 +245,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [`--keep-every` kept a lost version in place of a sound one](keep-every-counts-a-lost-version.md)
 - [`--keep-every` deleted the steps that it named](keep-every-counts-ids.md)
 - [`--keep-within 1M` kept one minute](keep-within-reads-months-as-minutes.md)
+- [A prune kept two versions that shared a pack with wrong bytes](kept-versions-share-a-rotten-pack.md)
 - [The buffer dropped the last copy of a version that the archive had lost](last-copy-is-dropped.md)
 - [A prune, rule or sweep took a run's last readable version](last-readable-version-is-pruned.md)
 - [The late copy of an old record could undo a prune](late-copy-undoes-a-prune.md)
@@ -273,6 +274,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A restart deleted staged copies that were the only ones](restart-deletes-staged-copies.md)
 - [A restart deleted the only copy of a version](restart-drops-the-only-staged-copy.md)
 - [Other jobs' restores made the store forget one](restores-push-out-a-restore.md)
+- [Nodes that retired took the last good copy with them](retire-drops-the-last-good-copy.md)
 - [`rm` took the last whole version](rm-takes-the-last-whole-version.md)
 - [A node with a wrong clock could not use S3](s3-clock-skew.md)
 - [An S3 server that failed only on trailers stopped the drain](s3-fails-on-trailers.md)

@@ -76,3 +76,25 @@ def test_wrong_bytes_in_a_base_have_all_that_its_heir_borrows_read(cluster: Clus
         damage(pack)
     cluster.run("verify", "r", 1, code=1)
     wait_state(cluster, "r", 2, "lost")
+
+
+def test_nodes_that_retire_take_no_last_good_copy_with_them(start: Start) -> None:
+    cluster = start("--nodes", 7, "--capacity", "512MiB")
+    put_persisted(cluster, 1, 8 * MiB)
+    damage(largest(packs(cluster)))
+    cluster.up("--nodes", 4)
+    check(cluster, "r", 1, 8 * MiB)
+    check_alone(cluster, 1, 8 * MiB)
+
+
+@pytest.mark.parametrize("command", ["prune", "retain"])
+def test_two_versions_that_share_a_pack_count_as_one(cluster: Cluster, command: str) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    put_cold(cluster, "r", 2, 2 * MiB)
+    damage(largest(packs(cluster)))
+    cluster.run(command, "r", "--keep-last", 2)
+    cluster.run("put", "r", 3, block(cluster, "more", b"x"), "--base", 2)
+    wait_for("its drain", lambda: info(cluster, "r", 3)["times"]["persisted"])
+    cluster.run(command, "r", "--keep-last", 2)
+    wait_for("the decision", lambda: "lost" == info(cluster, "r", 3)["state"] or not info(cluster, "r", 1))
+    check(cluster, "r", 1, MiB)

@@ -24,7 +24,8 @@ constexpr std::size_t most_suspects = 16;
 // A node that is down holds up a mend's verdict, and each try looks for every pack.
 constexpr Millis mend_rest_with_node_down = 5s;
 
-// A client may poll as seldom as it saves.
+// An outcome counts for as long as its check took, or this.
+constexpr Millis least_outcome_life = 5s;
 constexpr Millis request_life = 1h;
 constexpr Millis kept_period = 1s;
 
@@ -98,9 +99,14 @@ bool PackAudit::checked_borrowed(const Record& record) {
   return false;
 }
 
-bool PackAudit::knows_fallback(const std::string& run, bool alone) {
+bool PackAudit::knows_fallback(const std::string& run, const std::vector<VersionId>& pruned) {
   const Record* fallback = fallback_of(state_.ledger, run);
-  if (fallback == nullptr || fallback->loss || just_whole_.contains(fallback->txn)) return true;
+  if (fallback == nullptr || fallback->loss) return true;
+  // One that has just been persisted is in the buffer, but what it borrows may not be.
+  if (const auto whole = just_whole_.find(fallback->txn);
+      whole != just_whole_.end() && (whole->second || !takes_last_spare(state_.ledger, run, pruned)))
+    return true;
+  const bool alone = leaves_fallback_alone(state_.ledger, run, pruned);
   const Doubt doubt{state_.random(), alone};
   if (Doubt& known = doubts_.try_emplace(run, doubt).first->second; alone && !known.alone) known = doubt;
   return false;
@@ -116,7 +122,7 @@ void PackAudit::check_fallbacks() {
       if (!checked) return false;
       doubt.due = state_.now + rest_after_loss;
       if (!checked->ok() && !archive::in_cold_storage(*checked)) return false;
-      just_whole_.insert(fallback->txn);
+      just_whole_[fallback->txn] = doubt.alone;
     }
     checked_runs_.insert(run);
     return true;
@@ -126,6 +132,9 @@ void PackAudit::check_fallbacks() {
 }
 
 std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
+  if (const auto old = requests_.find({query.txn, query.call});
+      old != requests_.end() && old->second.outcome && state_.now > old->second.good_until)
+    requests_.erase(old);
   const auto [entry, fresh] =
       requests_.try_emplace({query.txn, query.call}, Request{query.reads, query.reads_evicted});
   entry->second.asked = state_.now;
@@ -205,6 +214,7 @@ void PackAudit::start_whole(const Record& record) {
     task.reads |= request.reads && !request.outcome;
     task.reads_evicted |= request.reads_evicted && !request.outcome;
     request.started = true;
+    request.began = state_.now;
   }
   wanted_.erase(record.txn);
   start(record, std::move(task));
@@ -334,7 +344,9 @@ void PackAudit::conclude(const Record& record, const Check& check) {
 
 void PackAudit::answer(TxnId txn, const Status& status) {
   for (auto& [key, request] : requests_for(txn)) {
-    if (request.started && !request.outcome) request.outcome = status;
+    if (!request.started || request.outcome) continue;
+    request.outcome = status;
+    request.good_until = state_.now + std::max(least_outcome_life, state_.now - request.began);
   }
 }
 

@@ -31,10 +31,10 @@ class PackAudit {
   /// The publisher has found a pack of that version lacking, which may be a borrowed one.
   void doubt_borrowed(TxnId txn) { borrowed_checked_.erase(txn); }
   /// The publisher has just found all of it.
-  void found_whole(TxnId txn) { just_whole_.insert(txn); }
+  void found_whole(TxnId txn) { just_whole_.emplace(txn, false); }
   /// Whether the run's fallback has just been found whole, or is known not to be. If not, it is checked, and
-  /// take_checked_runs then gives the run. If it is to be left `alone`, what has been evicted of it is read.
-  bool knows_fallback(const std::string& run, bool alone);
+  /// take_checked_runs then gives the run. If it would be left alone, what has been evicted of it is read.
+  bool knows_fallback(const std::string& run, const std::vector<VersionId>& pruned);
   std::set<std::string> take_checked_runs() { return std::exchange(checked_runs_, {}); }
   /// How a check ended that began after the first such query, or empty if it has not yet.
   std::optional<Status> outcome(const query::CheckArchived& query);
@@ -55,6 +55,8 @@ class PackAudit {
     bool started = false;
     std::optional<Status> outcome;
     Millis asked{0};
+    Millis began{0};
+    Millis good_until{0};  ///< The outcome is.
   };
   struct Doubt {
     std::uint64_t call = 0;
@@ -85,7 +87,7 @@ class PackAudit {
   std::map<std::string, std::set<format::PackId>> suspects_;
 
   std::map<std::string, Doubt> doubts_;  ///< Runs whose rule waits for a check.
-  std::set<TxnId> just_whole_;
+  std::map<TxnId, bool> just_whole_;     ///< With whether what has been evicted was read.
   std::set<std::string> checked_runs_;
 
   std::deque<TxnId> to_sample_;

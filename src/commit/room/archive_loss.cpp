@@ -78,6 +78,14 @@ ArchiveLoss widened(ArchiveLoss known, const std::optional<ArchiveLoss>& found) 
   return known;
 }
 
+// The versions that wrote its data.
+std::set<VersionId> sources_of(const Ledger& ledger, const Record& record) {
+  std::set<VersionId> sources{record.version};
+  if (!record.borrowed) return sources.insert(start_of_line(ledger, record)), sources;
+  for (const auto& [lender, bytes] : *record.borrowed) sources.insert(lender);
+  return sources;
+}
+
 std::string explain_restart_point(const Record& record) {
   const char* advice = record.loss->outlook == Outlook::draining
                            ? ""
@@ -106,12 +114,32 @@ const Record* fallback_of(const Ledger& ledger, const std::string& run) {
   return best;
 }
 
+bool takes_last_spare(const Ledger& ledger, const std::string& run, const std::vector<VersionId>& pruned) {
+  const Record* fallback = fallback_of(ledger, run);
+  const std::set<VersionId> shared =
+      fallback != nullptr ? sources_of(ledger, *fallback) : std::set<VersionId>();
+  if (shared.size() < 2) return false;
+  bool takes = false;
+  for (const auto& [version, txn] : ledger.run(run).readable) {
+    const Record& record = ledger.at(txn);
+    if (!record.archived() || record.unfit ||
+        std::ranges::any_of(sources_of(ledger, record), [&](VersionId one) { return shared.contains(one); }))
+      continue;
+    if (!std::ranges::binary_search(pruned, version)) return false;
+    takes = true;
+  }
+  return takes;
+}
+
 bool leaves_fallback_alone(const Ledger& ledger, const std::string& run,
                            const std::vector<VersionId>& pruned) {
-  return std::ranges::count_if(ledger.run(run).readable, [&](const auto& entry) {
-           const Record& record = ledger.at(entry.second);
-           return record.archived() && !record.unfit && !std::ranges::binary_search(pruned, record.version);
-         }) < 2;
+  return std::ranges::count_if(ledger.run(run).readable,
+                               [&](const auto& entry) {
+                                 const Record& record = ledger.at(entry.second);
+                                 return record.archived() && !record.unfit &&
+                                        !std::ranges::binary_search(pruned, record.version);
+                               }) < 2 ||
+         takes_last_spare(ledger, run, pruned);
 }
 
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended) {

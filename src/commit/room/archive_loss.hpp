@@ -34,7 +34,10 @@ Room with_kept(const CoordinatorState& state, Room room);
 /// that has been found whole. It has a loss only if all that are persisted have one, and is null if there is
 /// none.
 const Record* fallback_of(const Ledger& ledger, const std::string& run);
-/// Whether the archive would have no second fit version of the run without those, which are in order.
+/// Whether those, which are in order, include the last fit versions in the archive that share no data with a
+/// fallback that borrows.
+bool takes_last_spare(const Ledger& ledger, const std::string& run, const std::vector<VersionId>& pruned);
+/// That, or the archive would have no second fit version of the run without them.
 bool leaves_fallback_alone(const Ledger& ledger, const std::string& run,
                            const std::vector<VersionId>& pruned);
 

@@ -177,6 +177,15 @@ commit::NodeFacts OutcomeHandler::facts() {
   facts.wall = std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch());
   facts.evicting = guard_.evicting();
   facts.evicting.free_bytes = usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
+  // What it would take with it goes as in any eviction, after a look in the archive.
+  std::map<TxnId, bool> surplus;
+  for (const store::TxnUsage& txn : usage.txns) {
+    if (txn.evictable && !txn.kept && txn.shard_bytes > 0) surplus[txn.txn] = false;
+  }
+  facts.evicting.has_any = !surplus.empty();
+  if (const auto map = node_.links().map();
+      node_.self < map->members.size() && !map->members[node_.self].active())
+    guard_.set_surplus(std::move(surplus));
   return facts;
 }
 

@@ -262,5 +262,16 @@ TEST_F(LostPacks, AVersionThatIsDeniedIsNamedAndStopsNoOthersSample) {
   EXPECT_THAT(rig.ask(query::Health{}).health.problems, IsEmpty());
 }
 
+TEST_F(LostPacks, AnOutcomeThatNobodyFetchedSoonIsDropped) {
+  look = [](const CheckTask&) { return TaskResult{}; };
+  serve(1);
+  rig.pass(1s);
+  for (const Millis pause : {8s, 1s}) {
+    EXPECT_FALSE(rig.ask(query::CheckArchived{txn_of(1), 7}).checked);
+    rig.pass(pause);
+  }
+  EXPECT_TRUE(rig.ask(query::CheckArchived{txn_of(1), 7}).checked);
+}
+
 }  // namespace
 }  // namespace cairn::commit
