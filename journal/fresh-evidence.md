@@ -37,3 +37,9 @@ for recorded losses, which rebuilds the parity or aborts the version. So the sea
 - The age could have been a stored field, passed from base to heir. The search has the exact lenders anyway, so no format changed.
 - A rank cannot take back a block that it has not sent, as the program may have overwritten it. So these two wait for the search before they send, and only a named base has it beside its writing.
   That is a read of the base's tables and a round of questions for each 2,048 segments, on up to 16 nodes. It has not been timed at scale.
+
+## Tests that had to differ
+
+- `EarlyIndex` allowed two rounds of messages after the last finish, and now three. A poll that begins after the finish cannot take fewer.
+- The new timing made seed 22 of the simulator fail on its advice. One build in 33 there claims 32,769 segments, to reach the code for large tables. That lifts the advice's cap of three copies, and this version had
+  also been placed anew. The demand on free bytes was at first waived for such a run, which a tester (a model) called weaker. It is now lowered by just that version's excess.

@@ -34,3 +34,8 @@ A job whose buffer holds two versions needs neither read. One whose buffer holds
 
 A glance is one round of requests: the first pack and 47 others of the table's first stretch, which for most versions is all. It skips the check that the node has the right archive, so it records no loss. It only ends
 the look, and a whole one follows. While the archive answers within half a second, glances overlap and writers notice nothing. If it is slower, writers that need evictions get a second in each round trip.
+
+## Tests that had to differ
+
+`test_calls_on_a_file_system` evicted a restart point. It keeps its limit for any other version, and allows 8 more calls for each pack that is read back.
+`ASlowLookHoldsOnlyWhileNodesGoOnAsking` demanded a clearance for 10 s with no new answer, which was the bug. It now gives each glance a tick.

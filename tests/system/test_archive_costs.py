@@ -26,7 +26,8 @@ def prune(cluster: Cluster, folder: Path, version: int = 2) -> None:
     wait_for("the sweep", lambda: not folder.exists())
 
 
-def test_calls_on_a_file_system(start: Start, tmp_path: Path) -> None:
+@pytest.mark.parametrize("restart_point", [False, True])
+def test_calls_on_a_file_system(start: Start, tmp_path: Path, restart_point: bool) -> None:
     archive = tmp_path / "archive"
     cluster = start("--nodes", 4, "--capacity", "256MiB", "--archive", archive)
     cluster.kill(*range(4))
@@ -43,15 +44,17 @@ def test_calls_on_a_file_system(start: Start, tmp_path: Path) -> None:
     counts = [calls()]
     folder = persist_packs(cluster, archive / "data", PACKS)
     counts.append(calls())
-    put(cluster, "r", 2, 100, "--take-over")  # Or it would be the restart point, which is read back.
+    if not restart_point:
+        put(cluster, "r", 2, 100, "--take-over")
     cluster.run("evict", "r", 1)
     counts.append(calls())
     prune(cluster, folder, 3)
     counts.append(calls())
     print("drain, evict, prune:", [after - before for before, after in zip(counts, counts[1:])])
     samples = 1 + (time.monotonic() - began) / SAMPLE_PERIOD_S
+    read_back = 8 if restart_point else 0
     # Each node makes each of the 65 folders durable.
-    assert counts[-1] - counts[0] <= PACKS * (24 + 5 * samples) + 4 * 65 * 24
+    assert counts[-1] - counts[0] <= PACKS * (24 + read_back + 5 * samples) + 4 * 65 * 24
 
 
 def test_a_large_version_has_few_packs_and_is_read_back_in_spans(start: Start) -> None:
