@@ -16,6 +16,8 @@ Its name moves on with the log, as a head's does, since a bucket may limit an ob
 Mistakes on the way: the versions were first in `records`, where the parser rightly refuses committed ones, so no cluster started again. And old bulletins were deleted sooner than old heads, which made a backup's `rsync` exit 24.
 A tester (a model) then made the bulletin alone answer 500, which stopped the drain after a failover. One that fails twice while the head answers now counts as absent: `Publishing.AnUnreadableBulletin*`.
 
+The first bulletin had only the 32 newest versions, so a busy run pushed out another's. It now has each run's newest too: `Site.TheBulletinHas*`.
+
 ## What it cannot do
 
 In an outage nothing reaches the archive, so the disks and the archive are those of a cluster that never made the commit or the fence. Both cases have scripts among the known bugs, as has

@@ -9,3 +9,5 @@
 - **Later: two versions under one ID.** Only one can hold it, and another ID would be an answer that no writer gave. So the displaced one keeps its ID in a run `RUN.diverged-TXN`, and its heirs follow it.
   A first trial moved only those with no base, since a sweep looked for heirs in the base's own run and would have deleted what the moved one borrows. The ledger now lists an heir in its base's run.
   The moved record gets a higher revision, or a node's note would put it back in a recovery. If the base was given up, so were the borrowed bytes, and the upgrade names that loss.
+- **What is left, weighed again for 0.6.0, by the code alone.** The merge keeps every base that any member has as committed, so a base is gone only if 0.2.0 gave it up and deleted its shards. The same holds for the shards of an aborted commit. No upgrade can bring those back.
+  A dead member's commits are in the nodes' notes, and its marks are in the log, which halts a catalog that lacks them. Its fences, rules and revocations are on no other disk.

@@ -241,3 +241,27 @@ def test_the_last_folder_is_taken_by_a_recovery(cluster: Cluster, archive: Path,
     cluster.wait_status("the call for help", lambda now: any(node["needs_recovery"] for node in now["nodes"]))
     wait_for("the nodes to start", lambda: cluster.run("recover", "--yes", code=None).code == 0)
     assert info(cluster, "the-later-run", 1)
+
+
+def test_two_folders_of_another_cluster_do_not_pass_for_survivors(cluster: Cluster, start: Start,
+                                                                  copy: Path) -> None:
+    other = start("--nodes", 4, "--capacity", "256MiB", "--archive", copy)
+    other.wipe(*NODES)
+    other.up(code=None)
+    other.run("recover", "--yes")
+    put_cold(other, "theirs", 1, KiB)
+    other.wait_healthy()
+    other.down()
+    cluster.down()
+    cluster.wipe(0, 1)
+    for node in (2, 3):
+        cluster.roll_back(node, other.node_dir(node))
+    for node in NODES:
+        cluster.start_node(node)
+
+    def is_refused() -> bool:
+        recovery = cluster.run("recover", "--yes", "--timeout", "60s", code=None)
+        assert recovery.code != 0
+        return "is this cluster's" in recovery.err
+
+    wait_for("the refusal", is_refused)

@@ -143,3 +143,19 @@ def test_a_recovery_that_ends_before_its_first_head_costs_no_rule(start: Start, 
     cluster.up(code=None)
     cluster.run("recover", "--yes")
     assert cluster.json("retain", "r")["keep_last"] == 50
+
+
+def test_a_new_catalog_does_not_confirm_a_change_that_the_last_one_took(cluster: Cluster) -> None:
+    eve = cluster.dir / "eve.toml"
+    cluster.run("credential", "issue", "eve", "--access", "read", "--all-runs", "--output", eve)
+    for run in "abcd":  # The new catalog's count of changes then passes the old one's.
+        cluster.run("retain", run, "--keep-last", 3)
+        put(cluster, run, 1, KiB)
+        cluster.run("persist", run, 1)
+    with drain_held(cluster):
+        revoke = cluster.spawn("credential", "revoke", "eve", "--timeout", "300s")
+        wait_for("the revocation", lambda: cluster.run("ls", "--config", eve, code=None).code == REFUSED)
+        cluster.wipe(*NODES)
+    cluster.up(code=None)
+    cluster.run("recover", "--yes")
+    assert revoke.finish(None).code != 0 or cluster.json("credential", "list")[0]["state"] == "revoked"

@@ -44,7 +44,7 @@ RULES: dict[str, tuple[Edit, str]] = {
                                     "cairn test_a_failed_read_of_the_catalog_is_not_damage[-1-4]"),
     "disks-are-checked": ((FOLDERS, "add(folder, read_name);", "(void)folder;"),
                           "cairn test_a_disk_for_shards_is_checked_too"),
-    "the-catalog-is-checked": ((FOLDERS, "add(config.nodes.at(self).folder, name_in_catalog)", "false"),
+    "the-catalog-is-checked": ((FOLDERS, "  add(config.nodes.at(self).folder, name_in_catalog);", ""),
                                "cairn test_one_folder_of_another_cluster_costs_nothing[catalog-True]"),
     "another-node-must-agree": ((FOLDERS, "return agreeing > 0 &&", "return true ||"),
                                 "cairn test_one_folder_of_another_cluster_costs_nothing[folder-False]"),

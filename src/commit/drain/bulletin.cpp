@@ -6,6 +6,7 @@ namespace cairn::commit {
 namespace {
 
 constexpr std::size_t most_announced = 32;
+constexpr std::size_t most_runs = 256;  ///< Each has its newest announced besides.
 
 bool adds_to(const LogPayload& news, const LogPayload& old) {
   const auto is_new = [&](const Record& record) { return std::ranges::count(old.places, record) == 0; };
@@ -17,9 +18,13 @@ bool adds_to(const LogPayload& news, const LogPayload& old) {
 LogPayload Bulletin::compose() const {
   const Ledger& ledger = state_.ledger;
   LogPayload news{ledger.cluster().founding};
+  std::set<TxnId> txns;
+  for (const auto& [run, own] : ledger.unpersisted_by_run() | std::views::take(most_runs))
+    txns.insert(own.rbegin()->second);
   for (const auto& [order, txn] :
        ledger.unpersisted() | std::views::reverse | std::views::take(most_announced))
-    news.places.emplace_back(ledger.at(txn)).attributes.clear();
+    txns.insert(txn);
+  for (const TxnId txn : txns) news.places.emplace_back(ledger.at(txn)).attributes.clear();
   for (const Fence& fence : ledger.unlogged_fences() | std::views::take(most_fences)) {
     news.fences.insert(fence);
     news.owners[fence.first] = ledger.run(fence.first).record.owner;

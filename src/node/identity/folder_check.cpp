@@ -5,6 +5,7 @@
 #include "archive/incarnations.hpp"
 #include "base/membership.hpp"
 #include "catalog/sqlite_store.hpp"
+#include "client/cluster/protocol.hpp"
 #include "commit/ledger/ledger.hpp"
 #include "net/rpc.hpp"
 #include "node/common/sealed.hpp"
@@ -23,13 +24,15 @@ constexpr Millis node_patience = 1s;
 constexpr Millis node_retry = 100ms;
 
 /// This also names the folders of releases up to 0.3.0, if they have had a seat.
-ClusterName name_in_catalog(const std::filesystem::path& folder) {
+ClusterName read_catalog(const std::filesystem::path& folder, commit::Ancestors& ancestors) {
   if (!exists(catalog::store_file(folder))) return {};
   const auto store = catalog::open_store(folder);
   const catalog::Page page = store->read(std::string(commit::cluster_key), 0);
   if (page.records.empty() || page.records.front().key != commit::cluster_key) return {};
   const auto cluster = commit::decode_stored<commit::ClusterRecord>(page.records.front().value.value());
-  return cluster.founded ? ClusterName{store->state().head.incarnation(), cluster.founding} : ClusterName{};
+  if (!cluster.founded) return {};
+  ancestors = cluster.ancestors.value_or(commit::Ancestors());
+  return {store->state().head.incarnation(), cluster.founding};
 }
 
 /// For a folder with no other name. A map of 0.3.0 or earlier shows at least that its cluster is as old.
@@ -74,6 +77,15 @@ class Witnesses {
     return names;
   }
 
+  /// Whether one of that name has passed its own check. Until then, it answers nothing else.
+  bool any_serves(const ClusterName& own) const {
+    return std::ranges::any_of(channels_, [&](const auto& channel) {
+      auto name = net::start(*channel, GetClusterName{}, node_patience).get();
+      return name.ok() && name.value() == own &&
+             net::start(*channel, protocol::GetKeptMap{}, node_patience).get().ok();
+    });
+  }
+
  private:
   std::vector<std::shared_ptr<net::Channel>> channels_;
 };
@@ -101,12 +113,13 @@ FolderCheck::FolderCheck(const ClusterConfig& config, NodeId self) : config_(con
   const auto add = [this](const std::filesystem::path& folder, const auto& read) {
     auto name = attempt([&] { return read(folder); });
     if (!name.ok()) name = attempt([&] { return read(folder); });
-    const bool found = name.ok() && name.value().founding != 0;
-    if (found) names_.try_emplace(name.value(), folder);
-    return found;
+    if (name.ok() && name.value().founding != 0) names_.try_emplace(name.value(), folder);
+  };
+  const auto name_in_catalog = [this](const std::filesystem::path& folder) {
+    return read_catalog(folder, ancestors_);
   };
   for (const std::filesystem::path& folder : folders_of(config.nodes.at(self))) add(folder, read_name);
-  has_catalog_ = add(config.nodes.at(self).folder, name_in_catalog);
+  add(config.nodes.at(self).folder, name_in_catalog);
   if (names_.empty()) add(config.nodes.at(self).folder, name_in_map);
 }
 
@@ -134,6 +147,7 @@ void FolderCheck::ask_archive(const std::stop_token& stop) {
       if (owner != LogOwner::other) continue;
       if (predates(*archive, name, {archive_patience, stop})) {
         archive_differs_ = true;
+        archive_is_backup_ = why_no_backup(*archive, ancestors_, {archive_patience, stop}).empty();
         return Status{Errc::unavailable, "it may be a copy from before a recovery"};
       }
       return failure(
@@ -191,19 +205,19 @@ bool FolderCheck::await_nodes(const std::stop_token& stop, const std::function<b
     std::vector<ClusterName> others = configured.names();
     const bool by_map = std::ranges::all_of(others, has_no_name) && mapped.size() > 0;
     if (by_map) others = mapped.names();
-    // A blank folder speaks for nobody, and many start only on the word of `cairn recover --yes`.
-    const auto blank = static_cast<std::ptrdiff_t>(std::erase_if(others, has_no_name));
-    const std::ptrdiff_t asked = std::max<std::ptrdiff_t>((by_map ? mapped : configured).size() - blank, 1);
+    const Witnesses& asked = by_map ? mapped : configured;
+    const bool some_are_blank = std::erase_if(others, has_no_name) > 0;
     const auto agreed = [&](const auto& own) {
       if (!archive_differs_) return most_agree(own.first, others);
       const auto same = [&](const ClusterName& other) { return own.first.fits(other.founding); };
-      return 2 * (std::ranges::count_if(others, same) + 1) > asked + 1;
+      return 2 * (std::ranges::count_if(others, same) + 1) > asked.size() + 1;
     };
-    // The last folder has no witness. A recovery compares its catalog with the archive before it takes
-    // either.
-    const bool is_last = recovering && others.empty() && blank > 0 &&
-                         (archive_is_empty_ || (archive_differs_ && has_catalog_));
-    if (archive_confirms(0ms, stop) || std::ranges::all_of(names_, agreed) || is_last) return true;
+    if (archive_confirms(0ms, stop) || std::ranges::all_of(names_, agreed)) return true;
+    // Too few folders are left to be most. That takes the operator's word, and the catalog's for an archive.
+    const ClusterName& own = names_.rbegin()->first;
+    if (recovering && some_are_blank && (others.empty() || most_agree(own, others)) &&
+        (archive_is_empty_ || archive_is_backup_ || (archive_differs_ && asked.any_serves(own))))
+      return true;
   }
   return false;
 }

@@ -8,6 +8,7 @@
 
 #include "base/result.hpp"
 #include "base/threads.hpp"
+#include "commit/protocol/records.hpp"
 #include "node/identity/cluster_name.hpp"
 
 namespace cairn::node {
@@ -32,11 +33,12 @@ class FolderCheck {
   const ClusterConfig& config_;
   const NodeId self_;
   Names names_;
-  bool has_catalog_ = false;
+  commit::Ancestors ancestors_;  ///< Of the catalog in the folder, if there is one.
 
-  /// The archive lacks the name, but may be an old copy. Only most of the folders in use outweigh that.
+  /// The archive lacks the name, but may be an old copy. Only most of all nodes outweigh that.
   std::atomic<bool> archive_differs_ = false;
   std::atomic<bool> archive_is_empty_ = false;
+  std::atomic<bool> archive_is_backup_ = false;
   std::mutex mutex_;
   std::condition_variable_any answered_;
   std::optional<Status> verdict_;  ///< Unavailable while the archive cannot tell.

@@ -8,6 +8,7 @@
 
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
+#include "base/parallel_for.hpp"
 #include "client/cluster/record_copies.hpp"
 #include "commit/ledger/ancestry.hpp"
 #include "node/identity/lineage.hpp"
@@ -130,11 +131,11 @@ void keep_reserve(archive::Archive& archive, const archive::Patience& patience) 
 
 struct Damage {
   std::uint64_t position = 0;
-  bool is_sure = false;  ///< Its bytes are wrong. Otherwise each read fails, while another entry answers.
+  bool is_sure = false;  ///< Its bytes are wrong. Otherwise each read fails, while the head answers.
 };
 
 // Reads the log as a recovery would, up to the first entry that it could not get past.
-std::optional<Damage> find_damage(archive::Archive& archive, std::uint64_t end,
+std::optional<Damage> find_damage(archive::Archive& archive, const commit::AuditTask& task,
                                   const std::function<void(const archive::NumberedEntry&)>& visit,
                                   const archive::Patience& patience) {
   std::uint64_t position = 0;
@@ -145,16 +146,26 @@ std::optional<Damage> find_damage(archive::Archive& archive, std::uint64_t end,
   });
   if (scanned.ok()) return std::nullopt;
   if (scanned.code() == Errc::refused) raise(scanned.failure());
-  const auto read = [&](std::uint64_t which) {
-    return attempt([&] { return archive::read_log(archive, which, patience); }).code();
+  const auto fails_again = [&] {
+    return attempt([&] { return archive::read_log(archive, position, patience); }).code() == scanned.code();
   };
   // The bytes may have been damaged only on their way.
   if (scanned.code() == Errc::corrupt)
-    return read(position) == Errc::corrupt ? std::optional(Damage{position, true}) : std::nullopt;
-  const std::uint64_t other = position + 1 == end ? 0 : end - 1;
-  if (read(other) != Errc::ok || read(position) != scanned.code() || read(other) != Errc::ok)
-    raise(scanned.failure());
+    return fails_again() ? std::optional(Damage{position, true}) : std::nullopt;
+  const auto has_head = [&] { return archive::read_head(archive, {}, task.incarnation, task.end, patience); };
+  if (!has_head() || !fails_again() || !has_head()) raise(scanned.failure());
   return Damage{position};
+}
+
+// For entries that no reader needs. Each would stop one, and a dead disk takes many.
+void remove_unreadable(archive::Archive& archive, std::uint64_t first, std::uint64_t end,
+                       const archive::Patience& patience) {
+  ParallelFor(32).for_each(end - first, [&](std::size_t offset, unsigned) {
+    const std::string name = archive::log_name(first + offset);
+    if (attempt([&] { return archive.get(name, {2s, patience.stop}); }).ok()) return;
+    spdlog::warn("the archive's {} cannot be read, and is deleted", name);
+    archive.remove(name, patience);
+  });
 }
 
 }  // namespace
@@ -296,20 +307,19 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
     if (!is_own) commit::inherit(ancestors, met.position, payload);
   };
   // The catalog has all that it said, and readers get past an entry that is absent.
-  const auto damaged = find_damage(archive, task.end, take, patience);
-  std::optional<std::uint64_t> gap;
-  if (damaged && damaged->position < task.end) {
+  const auto damaged = find_damage(archive, task, take, patience);
+  const std::uint64_t needed_from = std::max<std::uint64_t>(task.start, 1);
+  const bool is_known = damaged && damaged->position < task.end;
+  // It may yet answer, so it goes only after the mend.
+  const bool unreadable = is_known && !damaged->is_sure && damaged->position >= needed_from;
+  if (is_known && !unreadable) {
     demand_log_end(archive, task.end, patience);
-    const std::string name = archive::log_name(damaged->position);
-    // One that may yet answer goes only once the log is whole without it.
-    if (damaged->is_sure || damaged->position < std::max<std::uint64_t>(task.start, 1)) {
-      spdlog::warn("the archive's {} is damaged, and is deleted", name);
-      archive.remove(name, patience);
-    } else {
-      gap = damaged->position;
-    }
+    spdlog::warn("the archive's {} is damaged, and is deleted", archive::log_name(damaged->position));
+    archive.remove(archive::log_name(damaged->position), patience);
+    if (!damaged->is_sure) remove_unreadable(archive, damaged->position, needed_from, patience);
   }
-  if (!gap) gap = archive::find_gap(archive, task.start, task.end, patience);
+  const auto gap =
+      unreadable ? damaged->position : archive::find_gap(archive, task.start, task.end, patience);
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
   if (!gap) keep_reserve(archive, patience);
   // A full archive has no room for them.
@@ -321,6 +331,7 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
           .lacks_head = listed > task.incarnation ||
                         (listed < task.incarnation &&
                          !archive.size_of(archive::head_name(task.incarnation, task.end - 1), patience)),
+          .unreadable = unreadable,
           .exposure = archive.exposure(patience),
           .ancestors = is_own ? std::optional(ancestors) : std::nullopt};
 }

@@ -30,7 +30,7 @@ class MemoryArchive final : public archive::Archive {
   }
   std::optional<std::string> get(const std::string& name, const Patience&) override {
     const std::lock_guard lock(mutex_);
-    if (name == unreadable && objects_.contains(name)) fail(Errc::unavailable, "a bad sector");
+    if (unreadable.contains(name) && objects_.contains(name)) fail(Errc::unavailable, "a bad sector");
     return objects_.contains(name) ? std::optional(objects_.at(name)) : std::nullopt;
   }
   bool read_ranges(const std::string&, std::span<const archive::Range>, const Patience&) override {
@@ -57,7 +57,7 @@ class MemoryArchive final : public archive::Archive {
     if (folder == unsynced) fail(Errc::unavailable, "it cannot be synced");
   }
 
-  std::string unreadable;
+  std::set<std::string> unreadable;
   std::string unsynced;
   std::map<std::string, int> puts;
   std::function<void()> before_create;  ///< Is called once.
@@ -106,17 +106,19 @@ TEST_F(Publishing, AnEntryThatIsOnlyVisibleIsNotPassed) {
 
 TEST_F(Publishing, AnUnreadableEntryIsAGapAndGoesOnlyAfterTheMend) {
   for (std::uint64_t position = 2; position < 6; ++position) append(1, position);
-  store.unreadable = log_name(2);
+  store.unreadable = {log_name(2), log_name(5)};
   EXPECT_EQ(audit(store, {1, 0, 6}, {}).gap, 2);
   EXPECT_THAT(store.list(archive::log_prefix, {}), testing::Contains(log_name(2)));
-  EXPECT_EQ(audit(store, {1, 5, 6}, {}).gap, std::nullopt);
-  EXPECT_FALSE(store.get(log_name(2), {}));
+  append(1, 6);
+  EXPECT_EQ(audit(store, {1, 6, 7}, {}).gap, std::nullopt);
+  for (std::uint64_t position = 2; position < 7; ++position)
+    EXPECT_NE(store.get(log_name(position), {}).has_value(), store.unreadable.contains(log_name(position)));
 }
 
 TEST_F(Publishing, AnUnreadableBulletinHoldsUpNoCoordinator) {
   archive::write_bulletin(store, {2, {1, commit::encode_stored(payload_of(1))}}, {});
-  store.unreadable = store.list(archive::incarnations_prefix, {}).front();
-  ASSERT_THAT(store.unreadable, testing::EndsWith("bulletin"));
+  store.unreadable = {store.list(archive::incarnations_prefix, {}).front()};
+  ASSERT_THAT(*store.unreadable.begin(), testing::EndsWith("bulletin"));
   EXPECT_EQ(publish(store, {1, 2, payload_of(1), false}, {}, {}).position, 2);
 }
 
