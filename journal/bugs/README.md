@@ -507,6 +507,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Tests
 
+- [A test of the drain counted lookups that grow with time](drain-test-counts-other-lookups.md)
 - [The test of a builder's bad links met its case only by chance](bad-link-test-misses-its-case.md)
 - [Tests that copied or measured a running cluster's archive failed now and then](tests-copy-a-live-archive.md)
 - [Tests expected every node to be on time](tests-expect-every-node-on-time.md)

@@ -68,9 +68,10 @@ def test_only_a_later_try_looks_for_packs_and_it_skips_those_that_are_there(star
     cluster.kill(*range(4))
     now = cluster.set_archive("rate=0")
     stored = {pack: pack.stat().st_mtime_ns for pack in packs(cluster)}
-    assert now["heads"] - before["heads"] < len(stored) + 8
+    assert now["data_heads"] - before["data_heads"] <= len(stored)
     cluster.up()
     cluster.run("persist", "r", 1)
+    assert cluster.set_archive("clear=1")["data_heads"] >= now["data_heads"] + len(stored)
     assert stored == {pack: pack.stat().st_mtime_ns for pack in stored}
 
 

@@ -126,7 +126,8 @@ class Nemesis:
         with ThreadPoolExecutor() as pool:
             stopping = pool.submit(stop)
             self.cluster.wait_status(
-                "repair", lambda status: stopping.done() or (repaired(status) and not status["buffer_healthy"]))
+                "repair",
+                lambda status: stopping.done() or (repaired(status) and not status["buffer_healthy"]))
             if not stopping.done():
                 self.cluster.set_archive("damage_upload=0")
             stopping.result()

@@ -83,6 +83,7 @@ std::string Conditions::json() const {
                                 {"gets", counters.gets.load()},
                                 {"puts", counters.puts.load()},
                                 {"heads", counters.heads.load()},
+                                {"data_heads", counters.data_heads.load()},
                                 {"lists", counters.lists.load()},
                                 {"deletes", counters.deletes.load()},
                                 {"connections", counters.connections.load()},

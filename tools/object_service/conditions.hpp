@@ -46,7 +46,7 @@ constexpr std::array fault_names = {
 struct Counters {
   using Counter = std::atomic<std::uint64_t>;
   Counter bytes_read, bytes_written;  ///< Of objects, whether or not the transfer was completed.
-  Counter requests, gets, puts, heads, lists, deletes;
+  Counter requests, gets, puts, heads, data_heads, lists, deletes;
   Counter connections, denied, throttled, continues;
 };
 

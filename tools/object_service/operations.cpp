@@ -290,6 +290,7 @@ void put_object(const Call& call) {
 void get_object(const Call& call) {
   const bool head_only = call.request.method == "HEAD";
   ++(head_only ? call.conditions.counters.heads : call.conditions.counters.gets);
+  if (head_only && call.key.starts_with("data/")) ++call.conditions.counters.data_heads;
   const auto object = call.bucket.find(call.key);
   if (!object) throw S3Error(404, "NoSuchKey", "There is no such key.");
   if (!head_only && is_a_day_old(*object) && call.conditions.strikes(Fault::cold_storage))
