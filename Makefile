@@ -16,7 +16,7 @@ PORTABLE := "$$(realpath "$(BUILD)/portable")"
 COMPILE_PORTABLE := cmake --build $(PORTABLE) -j $(JOBS)
 INSTALLED := cairn cairn-mount cairn-object-service cairn_shared cairn_fortran cairn_exec
 
-.PHONY: build all demo test lint install bundle deb wheel clean packages test-packages configure configure-portable
+.PHONY: build all demo test known-bugs lint install bundle deb wheel clean packages test-packages configure configure-portable
 .NOTPARALLEL:
 
 build: configure
@@ -30,6 +30,9 @@ demo: build
 
 test: all
 	scripts/test.sh $(JOBS) $(WORKERS) $(PRESET)
+
+known-bugs: all wheel
+	/usr/bin/python3 -m pytest tests/known_bugs -n $(WORKERS) -rsx --durations 10
 
 lint: test-packages configure
 	scripts/lint.sh

@@ -6,7 +6,7 @@ Scripts are in `bench/`. *Not reached* means that it was not run.
 | Goal | Measured | Verdict | Command | Commit |
 |---|---|---|---|---|
 | **Losses and CI** | | | | |
-| No known loss or wrong answer | `cairn rm` can delete a live run outside Slurm, and `cairn exec` misses rare MPI calls | Missed by [two](../docs/known-issues.md) | `tests/known_bugs` | ad35408 |
+| No known loss or wrong answer | `cairn rm` can delete a live run outside Slurm, and `cairn exec` misses rare MPI calls | Missed by [two](../README.md#known-issues) | `tests/known_bugs` | ad35408 |
 | CI in 22 minutes | 28 | Missed by 6 minutes | `.ci/run` | b7564a7 |
 | Quick CI in 6 minutes; no run fails by chance | See [the count](ci.md) | Some runs failed by chance | `.ci/run quick` | |
 | **The background** | | | | |

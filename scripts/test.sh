@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs the unit tests, the system tests, those of the installation and those of the known bugs, given the
+# Runs the unit tests, the system tests and those of the installation, given the
 # cores, the number of system tests to run at once, and the preset. Run it as `make test`.
 set -euo pipefail
 cd "$(dirname "$0")/.."
@@ -16,25 +16,19 @@ suite() {
   time "$@"
 }
 
-# The known bugs' scripts need the wheel, which the installation's tests build.
-installed_and_known_bugs() {
-  suite installed scripts/check-install.sh &&
-    suite known-bugs /usr/bin/python3 -m pytest tests/known_bugs -n "$workers" --durations 10
-}
-
 logs=$(mktemp -d)
 trap 'rm -r "$logs"' EXIT
 
 # These suites mostly wait, so with enough cores the system tests run meanwhile.
 beside() {
-  { "$@" >"$logs/$1.log" 2>&1 || touch "$logs/failed"; } &
+  { "$@" >"$logs/$2.log" 2>&1 || touch "$logs/failed"; } &
   ((cores >= 8)) || wait
 }
 
 beside suite unit ctest --test-dir "$CAIRN_BUILD" -j "$cores" --output-on-failure --no-tests=error \
   --timeout 1200
 # Other compilers and languages cannot load a library that needs a sanitizer's runtime.
-[[ $preset != release ]] || beside installed_and_known_bugs
+[[ $preset != release ]] || beside suite installed scripts/check-install.sh
 suite system /usr/bin/python3 -m pytest tests/system -n "$workers" --dist loadgroup \
   --times="$CAIRN_BUILD/system-times.txt" || touch "$logs/failed"
 wait

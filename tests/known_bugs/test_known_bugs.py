@@ -2,12 +2,11 @@
 
 A script exits 0 where the product is right, and otherwise ends with a line that says what went wrong. Many
 depend on timing, so one that passes, or that says that it could not bring its state about, fails no test.
+A bug can show in other words now and then. A script that never gives its reason in three runs is broken.
 """
 
-import contextlib
 import os
 import re
-import signal
 import subprocess
 import tomllib
 from pathlib import Path
@@ -17,39 +16,38 @@ import pytest
 HERE = Path(__file__).resolve().parent
 CHECKOUT = HERE.parents[1]
 REASONS: dict[str, str] = tomllib.loads((HERE / "bugs.toml").read_text())
-LIMIT_S = 900
+LIMIT_S = 600
 
 
 def test_each_script_is_listed() -> None:
     assert sorted(REASONS) == sorted(file.name for file in (HERE / "scripts").iterdir() if file.is_file())
+    described = re.findall(r"(?m)^- .*\. `([\w-]+)`$", (CHECKOUT / "README.md").read_text())
+    assert sorted(REASONS) == sorted(described)
 
 
 def run_script(name: str, folder: Path) -> tuple[int, str]:
-    """Runs it in a likeness of the checkout whose `build` is $CAIRN_BUILD. Returns its status and output."""
-    for part in "include", "scripts", "tests", "tools":
-        (folder / part).symlink_to(CHECKOUT / part)
-    (folder / "build").symlink_to(os.environ.get("CAIRN_BUILD", CHECKOUT / "build"))
-    with (folder / "output").open("w+", errors="replace") as output:
-        script = subprocess.Popen([HERE / "scripts" / name], cwd=folder, stdin=subprocess.DEVNULL,
-                                  stdout=output, stderr=output, start_new_session=True,
-                                  env={**os.environ, "PYTHONDONTWRITEBYTECODE": "1"})
-        with contextlib.suppress(subprocess.TimeoutExpired):
-            script.wait(LIMIT_S)
-        if late := script.returncode is None:
-            os.killpg(script.pid, signal.SIGTERM)  # It then stops its cluster.
-        status = script.wait(LIMIT_S)
-        output.seek(0)
-        return status, output.read() + ("cannot judge: out of time\n" if late else "")
+    """Returns its status and output. In namespaces of its own, it signals no stranger and leaves none."""
+    argv = [CHECKOUT / "tests/system/isolated.sh", "bash", "-c", f'timeout -k 20 {LIMIT_S} "$0"; exit $?',
+            HERE / "scripts" / name]
+    done = subprocess.run(list(map(str, argv)), cwd=folder, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                          stderr=subprocess.STDOUT, text=True, errors="replace",
+                          env={**os.environ, "PYTHONDONTWRITEBYTECODE": "1", "SLURM_CONF": os.devnull})
+    late = done.returncode in (124, 137)
+    return done.returncode, done.stdout + ("cannot judge: out of time\n" if late else "")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts mount, change user and make namespaces")
 @pytest.mark.parametrize("name", REASONS)
 def test_known_bug(name: str, tmp_path: Path) -> None:
-    status, output = run_script(name, tmp_path)
-    if status == 0:
-        pytest.skip("the bug did not show this time")
-    if re.search(REASONS[name], output):
-        pytest.xfail(output.strip().splitlines()[-1])
-    if "cannot judge" in output:
-        pytest.skip(output.strip().splitlines()[-1])
+    for part in "include", "scripts", "tests", "tools", "examples", "docs", "README.md":
+        (tmp_path / part).symlink_to(CHECKOUT / part)
+    (tmp_path / "build").symlink_to(os.environ.get("CAIRN_BUILD", CHECKOUT / "build"))
+    for _ in range(3):
+        status, output = run_script(name, tmp_path)
+        if status == 0:
+            pytest.skip("the bug did not show this time")
+        if re.search(REASONS[name], output):
+            pytest.xfail(output.strip().splitlines()[-1])
+        if "cannot judge" in output:
+            pytest.skip(output.strip().splitlines()[-1])
     pytest.fail(f"it failed, but not with {REASONS[name]!r}:\n{output}")

@@ -48,7 +48,13 @@ def newest_wheel():
     return max(Path("build").resolve().glob("cairn-*.whl"), key=os.path.getmtime, default=None)
 
 
+def whole_run():
+    return ["--all", "--yes"]
+
+
 class Cluster:
+    confirms = True  # Whether the operator vouches for the credentials that a recovery brings back.
+
     def __init__(self, root):
         self.root, self.dir = root, root / "cluster"
         self.env = {**os.environ, "CAIRN_CONFIG": str(self.dir / "client.toml")}
@@ -58,7 +64,10 @@ class Cluster:
                                 stdout=subprocess.PIPE, stderr=subprocess.PIPE)
 
     def run(self, *args):
-        return subprocess.run([BIN, *map(str, args)], env=self.env, capture_output=True)
+        done = subprocess.run([BIN, *map(str, args)], env=self.env, capture_output=True)
+        if self.confirms and args[:1] == ("recover",) and done.returncode == 0:
+            self.run("credential", "confirm", "--timeout", "10s")
+        return done
 
     def ok(self, *args):
         done = self.run(*args)
