@@ -50,7 +50,7 @@ format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, 
 /// Empty unless the segment would survive the loss of any of its holders.
 std::optional<commit::Holding> safe_holding(const commit::ClusterMap& map,
                                             const client::Survey::Finding& finding) {
-  const commit::Holding holding = finding.holding(map);
+  commit::Holding holding = finding.holding(map);
   std::ptrdiff_t most_on_one = 0;
   for (const commit::Holder& holder : holding.holders)
     most_on_one =
