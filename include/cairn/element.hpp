@@ -204,6 +204,9 @@ struct Refers<std::span<T, Extent>> : std::true_type {};
 
 template <class T>
 using Completeness = decltype(sizeof(T));
+template <class T>
+using WrappedValue = std::enable_if_t<std::is_same_v<decltype(std::declval<T&>().get()), Value<T>&> &&
+                                      sizeof(T) == sizeof(Value<T>)>;
 
 /// Whether T has virtual functions, or something to free, as a struct with a vector has. A wrapper of a value
 /// that is assigned bit by bit is judged by that value.
@@ -212,7 +215,7 @@ constexpr bool is_more_than_bytes() {
   if constexpr (std::is_class_v<T> || std::is_union_v<T>) {
     if constexpr (has<Completeness, T>) {
       return std::is_polymorphic_v<T> || !(std::is_trivially_destructible_v<T> ||
-                                           (has<Value, T> && std::is_trivially_copy_assignable_v<T>));
+                                           (has<WrappedValue, T> && std::is_trivially_copy_assignable_v<T>));
     }
   }
   return false;

@@ -56,7 +56,15 @@ extern "C++" {
 
 // Not cairn::Pointer, as a program may use this header because its C++ is older than C++17.
 template <class T, class = void>
-struct CairnElement : std::integral_constant<cairn_type, CAIRN_BYTES> {};
+struct CairnIsPlain : std::true_type {};
+template <class T>
+struct CairnIsPlain<T, typename std::enable_if<std::is_class<T>::value, decltype(void(sizeof(T)))>::type>
+    : std::integral_constant<bool,
+                             std::is_trivially_destructible<T>::value && !std::is_polymorphic<T>::value> {};
+template <class T, class = void>
+struct CairnElement : std::integral_constant<cairn_type, CAIRN_BYTES> {
+  static_assert(CairnIsPlain<T>::value, "this memory holds addresses; pass what they point to");
+};
 #define CAIRN_CASE(Number, type) \
   __extension__ template <>      \
   struct CairnElement<Number> : std::integral_constant<cairn_type, type> {};

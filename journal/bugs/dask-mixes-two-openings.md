@@ -7,3 +7,4 @@
 - **Test:** `test_two_openings_share_no_values`, with Debian's and the current xarray.
 - **Wrong guess:** Returning dask arrays would not help, as xarray wraps and renames them. The first fix missed the
   coordinate `version`, which the current xarray turns into a plain variable; the test showed it.
+- **New bug of the fix:** The class spread into pickles, as a tester (a model) showed. It now pickles as a plain variable.

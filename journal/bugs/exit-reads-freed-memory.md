@@ -10,3 +10,5 @@
   a wait resumes the reading.
 - **Limit:** Memory that is freed before the exit begins, as by the return from `main`, can still crash the program. It
   cannot be committed.
+- **Wrong at first:** A wait resumed only its own commit, so a destructor that waited for another rank or a later version
+  lost the checkpoint, as a tester (a model) showed. It now resumes all that it may wait for.

@@ -10,3 +10,4 @@
   functions. `View` refuses `B` with a wider element.
 - **Test:** tests/installed/cpp.sh, and `test_packed_structs_are_not_taken_for_integers`.
 - **Limit:** A plain struct with a raw pointer still passes: the language cannot list its members.
+- **Second cases,** from a tester (a model): the C macros in C++, and an owner with a `value_type`. Both are refused now.

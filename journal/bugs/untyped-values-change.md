@@ -8,3 +8,5 @@
 - **Test:** tests/python/test_elements.py.
 - **Wrong at first:** Refusing such floats in one dimension too failed an older test. One dimension has no columns to
   mix.
+- **New bugs of the fix,** both shown by a tester (a model): it refused a solver's own class of large doubles, which now
+  passes if it hands out its own memory; and the check of masks had come to see only NumPy's.

@@ -16,3 +16,7 @@
   every open version, also one of another run that an older `atexit` handler was to commit. A tester (a model) showed
   both. Names that modules have bound are now replaced too, and only what holds up a commit is aborted.
 - **Limit:** C's `_exit` and `exec`, `MPI_Abort`, a signal, and an alias of `os._exit` from before the import cannot be seen.
+- **Wrong a second time:** As daemons, the watchers were joined only after the program's exit handlers, which could free
+  lent memory. A watchdog was taken for a worker, a late commit was waited for at once and so hung two ranks, and an
+  `exec` that could not work aborted versions. Another tester (a model) showed all four. Watchers are ordinary threads
+  again, and notice the program's end themselves. A late commit has none, and is collected by whoever waits.

@@ -38,12 +38,14 @@ compile() {
 #include <ranges>
 #include <span>
 #include <valarray>
+#include <cairn/cairn.h>
 #include <cairn/cairn.hpp>
 using namespace std;
 struct Name { using traits_type = char_traits<char>; using element_type = char; char text[8]; };
 struct Metres { using type = double; using value_type = double; double& get(); ~Metres() {} double value; };
 struct State { double time; vector<double> density; };
 struct Shape { virtual double area(); };
+struct Field { using value_type = double; double* cells; ~Field(); };
 struct Opaque;
 void use(cairn::Transaction& tx, cairn::Version& v, $1& x) { $2; }
 END
@@ -63,6 +65,8 @@ valarray<double>|tx.put("k", &x, 8)
 shared_ptr<double[]>|tx.put("k", &x, 8)
 State|tx.put("k", &x, sizeof x)
 array<State, 2>|v.get("k", 0, &x, sizeof x)
+State|cairn_put(nullptr, "k", &x, sizeof x, nullptr)
+Field|tx.put("k", &x, sizeof x)
 Shape|v.get("k", 0, &x, sizeof x)
 END
 for type in 'ranges::reverse_view<span<double>>' 'vector<double>::iterator' 'ranges::subrange<list<double>::iterator>'; do

@@ -129,6 +129,7 @@ def test_a_read_of_some_fields_leaves_the_others(run: cairn.Run) -> None:
     particles: Any = np.array([(1, 2, 3)] * 9, [("x", "f8"), ("charge", "f8"), ("v", "f8")])
     version = save(run, some=particles[["x", "v"]])
     reads: list[Any] = [lambda out: version.get("some", out), lambda out: version["some"].read(..., out),
+                        lambda out: version.read_into([("some", 0, memoryview(out))]),
                         lambda out: version.get_many({"some": out}),
                         lambda out: version.read_into([("some", 0, out)])]
     for read in reads:
@@ -174,3 +175,16 @@ def test_a_tensor_of_bfloat16_is_not_taken_for_float16(run: cairn.Run) -> None:
         __cuda_array_interface__ = {"typestr": "<f2", "shape": (0,)}
 
     pytest.raises(cairn.Invalid, run.begin(1).put, "weights", Tensor()).match("bfloat16")
+
+
+def test_a_solvers_own_array_may_hold_large_floats_but_no_mask(run: cairn.Run) -> None:
+    class Field:
+        cells = np.full((2, 2), 3e16)
+        _mask = np.zeros((2, 2), bool)
+
+        def __array__(self, dtype: Any = None, copy: Any = None) -> Any:
+            return self.cells
+
+    assert_same(save(run, u=Field()).get("u"), Field.cells)
+    Field._mask[0, 0] = True
+    pytest.raises(cairn.Invalid, run.begin(2).put, "u", Field()).match("masked")

@@ -52,6 +52,30 @@ def test_a_last_save_as_the_interpreter_ends(run: cairn.Run, when: str) -> None:
     assert run.open(1).get("step") == 7
 
 
+def test_a_commit_ends_before_the_exit_handlers(run: cairn.Run) -> None:
+    code = f"import atexit; commit = {DOOMED}; atexit.register(lambda: print(commit.ready()))"
+    assert script(run, code, status=1).stdout == "True\n"
+
+
+def test_a_watchdog_can_end_an_exit_that_waits(run: cairn.Run) -> None:
+    script(run, """
+        import threading
+        run.begin(1, cairn.Participant(0, 2, "job"), deadline=None).commit_async()
+        threading.Thread(target=lambda: (threading.main_thread().join(), os._exit(9)), daemon=True).start()
+        """, status=9)
+
+
+def test_two_ranks_commit_when_no_thread_can_start(run: cairn.Run) -> None:
+    script(run, """
+        class Last:
+            def __del__(self, run=run, ranks=[cairn.Participant(rank, 2, "job") for rank in range(2)]):
+                for commit in [run.begin(1, me).commit_async() for me in ranks]:
+                    commit.wait()
+        last = Last()
+        """)
+    assert run.newest() == 1
+
+
 def test_exit_keeps_the_programs_own_failure(run: cairn.Run) -> None:
     script(run, f"{DOOMED}; sys.exit(9)", status=9)
 

@@ -135,3 +135,9 @@ def test_an_index_beyond_the_end_is_an_error(run: cairn.Run) -> None:
     cells = xarray.open_dataset(run.name, engine="cairn").u.variable
     for index in (0, 3), (1, 0), (0, [0, 4]):
         pytest.raises(IndexError, lambda: cells[index].values)
+
+
+def test_a_result_pickles_without_this_package(run: cairn.Run) -> None:
+    put(run, 0, (0,), u=[1.0, 2.0])
+    pickled = pickle.dumps(xarray.open_dataset(run.name, engine="cairn").u.sum())
+    assert b"cairn" not in pickled and pickle.loads(pickled) == 3

@@ -140,7 +140,8 @@ int begin_in_c(const std::string& name, const cairn_participant* me) {
   return 2;
 }
 
-/// Exits while a commit borrows. An exit handler then waits for that, or takes the memory away and lingers.
+/// Exits while a commit borrows. An exit handler then waits for another rank, or takes the memory away and
+/// lingers.
 [[noreturn]] void exit_with_a_loan(const std::string& name, bool waits) {
   constexpr std::size_t bytes = std::size_t{64} << 20;
   static auto* const pages = static_cast<std::uint64_t*>(
@@ -152,10 +153,11 @@ int begin_in_c(const std::string& name, const cairn_participant* me) {
     std::this_thread::sleep_for(1s);
   };
   std::atexit(waits ? +[] { commit->wait(); } : +take_away);
-  auto transaction =
-      cairn::Store::connect({.memory_bytes = 8 << 20}).run(name).begin(1, {0, waits ? 1U : 2U, "job"});
-  transaction.put_borrowed("key", pages, bytes);
-  commit = new cairn::Commit(transaction.commit_async());
+  const cairn::Run run = cairn::Store::connect({.memory_bytes = 8 << 20}).run(name);
+  static auto* const lending = new cairn::Transaction(run.begin(1, {0, 2, "job"}));
+  if (waits) commit = new cairn::Commit(run.begin(1, {1, 2, "job"}).commit_async());
+  lending->put_borrowed("key", pages, bytes);
+  lending->commit_async();
   std::exit(0);
 }
 

@@ -102,7 +102,9 @@ def test_a_folder_whose_files_stay_keeps_its_mode(shared: Cluster, run: str, tmp
     tree = write(tmp_path / "tree", {"private/file": b"one"})
     (tree / "private").chmod(0o700)
     cairn(shared, "save", run, 1, tree)
-    shared.run("put", run, 2, "--base", 1, block(shared, "private", b"two"))
+    # Only with a list can a put still hide a folder that has files, as those of older releases could.
+    shared.run("put", run, 2, "--base", 1, block(shared, "private", b"two"),
+               block(shared, ".cairn/list/0", shared.run("get", run, 1, ".cairn/list/0").out))
     shared.run("put", run, 3, "--base", 2, "--erase", "private")
     cairn(shared, "restore", run, 3, tmp_path / "3")
     assert (tmp_path / "3/private").stat().st_mode & 0o777 == 0o700

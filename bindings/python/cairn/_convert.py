@@ -5,10 +5,9 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 import numpy as np
-from numpy.ma import MaskedArray
 
 from ._errors import Invalid
-from ._values import Values
+from ._values import Values, is_masked
 
 _PLAIN_NUMBERS = frozenset({bool, int, float, complex})
 _FIRST_INEXACT_INTEGER = 2.0 ** 53
@@ -18,7 +17,7 @@ _any = np.count_nonzero  # An array's own any() imports a module, which fails wh
 
 def check_storable(values: object) -> None:
     """Refuses what has a meaning that its buffer does not show."""
-    if isinstance(values, MaskedArray) and _any(values.mask):
+    if is_masked(values):
         raise Invalid("some of the values are masked, and a mask is not stored; put .filled() or .data")
     if isinstance(values, (np.datetime64, np.timedelta64)):
         raise Invalid(f"the unit of {values!r} would not be stored; put .astype(int)")
@@ -58,9 +57,11 @@ def _check_columns(values: Any, floats: Values) -> None:
                           f"{floats.dtype}; put each column by itself, with none missing")
 
 
-def _check_untyped(floats: Values) -> None:
+def _check_untyped(values: object, floats: Values) -> None:
     sizes = np.abs(floats.real)
     if _any((sizes >= _FIRST_INEXACT_INTEGER) & (sizes <= 2.0 ** 64)):
+        if np.may_share_memory(floats, np.asarray(values)):  # It holds them so, and converts nothing.
+            return
         raise Invalid("this names no types, and has floats that may be rounded integers; put each column by "
                       "itself, or numpy.asarray of it")
 
@@ -87,7 +88,7 @@ def exact_array(values: Any) -> Values:
         _check_records(values, array.dtype)
     if array.dtype.kind in "fc" and not hasattr(values, "dtype"):
         if array.ndim > 1 and not isinstance(values, Sequence) and not hasattr(values, "dtypes"):
-            _check_untyped(array)
+            _check_untyped(values, array)
         # Integers beside floats, or of both signs of 64 bits, become floats.
         large = np.abs(array.real) >= _FIRST_INEXACT_INTEGER
         if _any(large):

@@ -1,12 +1,12 @@
 """What has been opened through one Store, so that closing the Store really ends its connections."""
 
 import os
-import threading
 from typing import Protocol, TypeVar
 from weakref import WeakValueDictionary
 
 from . import _native
 from ._origin import Origin
+from ._unawaited import Watcher
 
 
 class Closable(Protocol):
@@ -20,7 +20,7 @@ class Family:
     def __init__(self, origin: Origin) -> None:
         self.origin = origin
         # Unlike a WeakSet, these can be listed while another thread adds to them.
-        self._commits: WeakValueDictionary[int, threading.Thread] = WeakValueDictionary()
+        self._commits: WeakValueDictionary[int, Watcher] = WeakValueDictionary()
         self._handles: WeakValueDictionary[int, Closable] = WeakValueDictionary()
         self._closed = False
         self._process = os.getpid()
@@ -35,7 +35,7 @@ class Family:
             handle.close()
         return handle
 
-    def adopt_commit(self, watcher: threading.Thread) -> None:
+    def adopt_commit(self, watcher: Watcher) -> None:
         self._commits[id(watcher)] = watcher
 
     def close(self) -> None:

@@ -26,6 +26,7 @@ def _place_for(out: Any) -> Any:
 
 def fill(outs: Sequence[Any], read: Callable[[list[Any]], None]) -> None:
     """Has `read` write every byte of one place for each of `outs`, which then hold those values."""
+    outs = [np.asarray(out) if isinstance(out, memoryview) and "{" in out.format else out for out in outs]
     places = list(map(_place_for, outs))
     read(places)
     for out, place in zip(outs, places):

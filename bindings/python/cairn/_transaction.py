@@ -15,7 +15,7 @@ from ._convert import check_storable
 from ._device import DeviceArray, any_on_device, locate
 from ._errors import Error, Invalid
 from ._family import Family
-from ._unawaited import start_watcher
+from ._unawaited import Watcher
 from ._values import Box, Key, Name, Values, WriteStats
 
 Buffer: TypeAlias = bytes | bytearray | memoryview | Values
@@ -49,23 +49,20 @@ class Commit:
         self._name = name
         self._outcome: WriteStats | Exception | None = None
         self._seen = threading.Lock()  # Is taken once, by the first to hear the outcome.
-        self._ended = threading.Event()
-        if thread := start_watcher(partial(self._watch, native)):
-            family.adopt_commit(thread)
+        self._watcher = Watcher(native, partial(self._collect, native))
+        family.adopt_commit(self._watcher)
 
-    def _watch(self, native: _native.Transaction) -> None:
+    def _collect(self, native: _native.Transaction) -> None:
         try:
             self._outcome = WriteStats(**native.wait(True))
         except Exception as error:
             self._outcome = error.with_traceback(None)
-        finally:
-            self._ended.set()
 
     def ready(self, timeout: float | None = 0) -> bool:
         """Whether wait would now return or raise at once, after waiting up to `timeout` for that."""
         if self._family.forked:
             raise Invalid("this commit was started before a fork; wait for it in the parent process")
-        return self._ended.wait(None if timeout is None else min(timeout, threading.TIMEOUT_MAX))
+        return self._watcher.wait(timeout)
 
     def wait(self) -> WriteStats:
         """Returns when the version is committed, or raises Aborted, BufferFull or OutcomeUnknown."""

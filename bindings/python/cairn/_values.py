@@ -6,7 +6,6 @@ from operator import index
 from typing import Any, Literal, TypeAlias, TypeVar
 
 import numpy as np
-from numpy.ma import MaskedArray
 from numpy.typing import NDArray
 
 from ._errors import Invalid
@@ -21,8 +20,14 @@ DTYPES = tuple(map(np.dtype, "u1 i1 u1 i2 u2 i4 u4 i8 u8 f4 f8 u1 u1 u1 u1 u1 f2
 """In the order of cairn::Type, some of which are held as bytes."""
 
 
+def is_masked(values: object) -> bool:
+    """Other libraries keep their masks where NumPy does."""
+    mask = getattr(values, "_mask", None)
+    return isinstance(mask, (np.ndarray, np.generic, bool)) and np.count_nonzero(mask) > 0
+
+
 def check_unmasked(out: Values) -> None:
-    if isinstance(out, MaskedArray) and np.count_nonzero(out.mask):
+    if is_masked(out):
         raise Invalid("out has masked cells, which would hide what is read; give its .data")
 
 

@@ -67,6 +67,9 @@ class _Variable(xarray.Variable):  # type: ignore[misc]
 
     __slots__ = ()
 
+    def __reduce_ex__(self, protocol: Any) -> Any:
+        return xarray.Variable, (self.dims, self._data, self._attrs, self._encoding, True)
+
     def chunk(self, *args: Any, **keywords: Any) -> Any:
         for options in keywords, keywords.get("from_array_kwargs") or {}:
             if str(options.get("name")).startswith("open_dataset-"):

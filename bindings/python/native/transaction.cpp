@@ -172,6 +172,11 @@ class Writing {
     if (!commit_) commit_.emplace(std::move(*commit));
   }
 
+  bool ready(std::int64_t milliseconds) const {
+    if (!commit_) fail(Errc::invalid, "no commit is in progress");
+    return commit_->use([&](const Commit& one) { return one.ready(Millis(milliseconds)); });
+  }
+
   /// With `unawaited`, the caller is not the program but waits in its place.
   py::object wait(bool unawaited) {
     if (!commit_) fail(Errc::invalid, "no commit is in progress");
@@ -245,6 +250,7 @@ void define_transaction(py::module_& module) {
       .def("erase_array", &Writing::erase_array)
       .def("advance", &Writing::advance)
       .def("start_commit", &Writing::start_commit)
+      .def("ready", &Writing::ready)
       .def("wait", &Writing::wait)
       .def("abort", &Writing::abort)
       .def("abandon", &Writing::abandon)

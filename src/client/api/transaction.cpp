@@ -1,5 +1,6 @@
 #include "base/text.hpp"
 #include "client/cells/expectation.hpp"
+#include "client/context/at_exit.hpp"
 #include "client/tree/tree.hpp"
 #include "client/write/writer.hpp"
 #include "commit/protocol/validate.hpp"
@@ -11,6 +12,11 @@ namespace {
 client::Writer& usable(const std::shared_ptr<client::Writer>& writer) {
   if (!writer) fail(Errc::invalid, "this Transaction has been moved from");
   writer->owner.check();
+  return *writer;
+}
+
+client::Writer& awaited(const std::shared_ptr<client::Writer>& writer) {
+  client::resume_loans_up_to(usable(writer));
   return *writer;
 }
 
@@ -32,19 +38,16 @@ Layout typed(Pointer<const void> data, std::uint64_t size, Layout layout) {
 }  // namespace
 
 WriteStats Commit::wait() const {
-  if (const Status outcome = usable(writer_).outcome(); !outcome.ok()) raise(outcome);
+  if (const Status outcome = awaited(writer_).outcome(); !outcome.ok()) raise(outcome);
   return writer_->stats();
 }
 
 std::optional<std::string> Commit::failure() const {
-  Status outcome = usable(writer_).outcome();
+  Status outcome = awaited(writer_).outcome();
   return outcome.ok() ? std::nullopt : std::optional(std::move(outcome.message));
 }
 
-bool Commit::ready(Millis limit) const {
-  usable(writer_).resume_loans();
-  return writer_->ready(limit);
-}
+bool Commit::ready(Millis limit) const { return awaited(writer_).ready(limit); }
 
 Transaction& Transaction::operator=(Transaction&& other) noexcept {
   const Transaction replaced(std::exchange(writer_, std::move(other.writer_)));

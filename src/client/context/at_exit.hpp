@@ -9,6 +9,8 @@ namespace cairn::client {
 void finish_commits_at_exit(std::weak_ptr<Context> context);
 /// Has the exit call Writer::suspend_loans before all the handlers and destructors that it has so far.
 void suspend_loans_at_exit();
+/// A program that waits for a commit while it exits vouches for the memory of all that this may wait for.
+void resume_loans_up_to(const Writer& awaited);
 /// For a process that ends. Asks for the abort of each open transaction that holds up one of its commits.
 void abort_what_commits_wait_for();
 

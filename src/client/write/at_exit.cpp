@@ -17,6 +17,7 @@ struct OpenContexts {
   std::vector<std::weak_ptr<Context>> all;
 };
 
+constinit std::atomic<bool> loans_suspended = false;
 constinit std::atomic<int> unsettled_commits = 0;
 constinit std::atomic<int> unawaited_failures = 0;
 
@@ -82,7 +83,18 @@ void finish_commits_at_exit(std::weak_ptr<Context> context) {
 
 void suspend_loans_at_exit() {
   const OpenSslUse no_fork;  // A child would inherit the lock of the list of handlers.
-  std::atexit([] { for_open_writers(&Writer::suspend_loans); });
+  std::atexit([] {
+    loans_suspended = true;
+    for_open_writers(&Writer::suspend_loans);
+  });
+}
+
+void resume_loans_up_to(const Writer& awaited) {
+  if (!loans_suspended) return;
+  for_open_writers([&](Writer& writer) {
+    if (writer.run_name() == awaited.run_name() && writer.version() <= awaited.version())
+      writer.resume_loans();
+  });
 }
 
 void abort_what_commits_wait_for() {

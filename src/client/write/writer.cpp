@@ -117,6 +117,7 @@ Writer::Writer(Turn turn, Context& context, commit::Report& report, VersionId ve
   // It waits only once it is admitted, or the ranks that are ahead would count it as absent.
   for (const auto& earlier : std::exchange(turn.awaited, {})) {
     const Instant began = Clock::now();
+    earlier->resume_loans();
     while (!earlier->sent(100ms) && !stop_.stop_requested()) ++gauge_->progress;
     turn_wait_ += Clock::now() - began;
   }
@@ -441,8 +442,9 @@ void Writer::end_loans() {
 
 void Writer::finish_unawaited() {
   end_loans();
+  const InterruptScope never(nullptr);
+  if (!committing_ && !awaited_ && stop_.stop_requested()) ready(Millis::max());
   if (unawaited()) {
-    const InterruptScope never(nullptr);
     if (const Status ending = outcome(); !ending.ok()) {
       std::fprintf(stderr, "cairn: nobody waited for the commit of %s, which failed: %s\n", name_.c_str(),
                    ending.message.c_str());
