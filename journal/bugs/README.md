@@ -253,6 +253,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A lost entry of the log cost a version, or hid it](lost-entry-costs-a-version.md)
 - [A lost last entry hid a mark](lost-last-entry-hides-a-mark.md)
 - [After `init` on a lost archive, the cluster was healthy too early](new-log-hides-lost-packs.md)
+- [The new looks and reads could wait for ever](new-looks-wait-for-ever.md)
 - [A node with an old file could not start while the archive was away](old-file-needs-the-archive.md)
 - [An old loss in the archive kept a version at full nodes for ever](old-purge-keeps-full-nodes-stuck.md)
 - [A version of 0.3.0 or earlier went with its entry of the log](old-versions-have-no-copy.md)

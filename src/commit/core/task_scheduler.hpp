@@ -87,6 +87,11 @@ class Spread {
   /// all have succeeded.
   bool advance(TaskScheduler& board, Millis now, Millis rest = 0ms);
   void release();
+  /// Has the portions that are running begin again, on the next nodes in turn.
+  void move_on() {
+    for (Lane& lane : lanes_) lane.task.reset(), lane.node.reset();
+  }
+  bool any_done() const { return done_ > 0; }
   /// How many portions can run at once.
   std::size_t lanes() const { return lanes_.size(); }
   bool all_started() const { return dealt_ == portions_; }

@@ -8,6 +8,9 @@ namespace cairn::commit {
 namespace {
 
 constexpr Millis unasked_life = 5s;
+constexpr Millis longest_unasked_read = 6h;
+constexpr int life_in_reads = 100;
+constexpr std::uint64_t slow_bytes_per_ms = KiB;
 constexpr Millis slow_after = 5s;
 
 }  // namespace
@@ -55,11 +58,20 @@ bool ReadBacks::is_slow(TxnId txn) const {
 void ReadBacks::collect(bool may_record) {
   std::erase_if(reads_, [this](const auto& entry) {
     const Read& read = entry.second;
-    return state_.now - read.asked > std::max(unasked_life, read.took.value_or(0ms)) ||
-           (!read.took && !state_.ledger.at(read.point).readable());
+    // A writer that has given up will be back, and must not find the read at its start again.
+    const Millis life = read.took                    ? std::max(unasked_life, life_in_reads * *read.took)
+                        : read.spread.trouble().ok() ? longest_unasked_read
+                                                     : unasked_life;
+    return state_.now - read.asked > life || (!read.took && !state_.ledger.at(read.point).readable());
   });
   for (auto& [txn, read] : reads_) {
     if (read.took) continue;
+    if (read.spread.any_done() && state_.now >= read.move_at.value_or(0ms)) {
+      if (read.move_at) read.spread.move_on();
+      read.move_at =
+          state_.now + slow_after + 2 * (state_.now - read.began) +
+          Millis(state_.ledger.at(txn).totals.stored_bytes / read.spread.lanes() / slow_bytes_per_ms);
+    }
     // Nobody can read what is in cold storage, and the look still sees that it is there.
     if (!read.spread.advance(state_.tasks, state_.now) && !archive::in_cold_storage(read.spread.trouble()))
       continue;

@@ -13,8 +13,7 @@ class ReadBacks {
 
   /// Unlike restart_need, it takes for a base any version that may be one.
   RestartNeed need(TxnId txn) const;
-  /// OK if no read stands in the way of its eviction. Otherwise the read's last failure, if any. Ask again
-  /// and again, or the read is dropped.
+  /// OK if no read stands in the way of its eviction. Otherwise the read's last failure, if any.
   std::optional<Status> ask(TxnId txn, bool starts);
   /// Whether others should be evicted first.
   bool is_slow(TxnId txn) const;
@@ -29,6 +28,8 @@ class ReadBacks {
     Millis began;
     Millis asked;
     std::optional<Millis> took;
+    std::optional<Millis>
+        move_at;  ///< Parts that lag far behind the first may be on a node whose mount hangs.
   };
 
   CoordinatorState& state_;

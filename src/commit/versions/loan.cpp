@@ -23,6 +23,10 @@ void Loan::advance(CoordinatorState& state, const Record& heir) {
   if (search_->advance(state.tasks, state.now)) return conclude(state);
   slow_ =
       state.now - began_ > least_patience + Millis(packs_of(state.ledger.at(heir.base->txn)) / packs_per_ms);
+  if (slow_ && state.now >= move_at_) {
+    search_->move_on();
+    move_at_ = state.now + 2 * (state.now - began_);
+  }
   if (slow_ && !offer_) offer_ = Status{Errc::unavailable, "the archive does not show its data"};
 }
 
@@ -33,7 +37,7 @@ void Loan::start(CoordinatorState& state, const Record& heir) {
                   [subject, own = !exact_](const Portion& portion) {
                     return LoanTask{look_portion(subject, portion.part, portion.parts), own};
                   });
-  search_->prefer(state.settings.self);
+  if (move_at_ == 0ms) search_->prefer(state.settings.self);
   began_ = state.now;
 }
 

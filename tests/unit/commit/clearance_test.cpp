@@ -243,6 +243,23 @@ TEST_F(Clearances, OnlyARestartPointThatAPutWaitsForIsReadBack) {
   EXPECT_TRUE(rig.ask(query::ByTxn{txn_of(3)}).records.at(0).loss.value().corrupt);
 }
 
+TEST_F(Clearances, AReadBackGoesOnAfterItsWriterHasGivenUp) {
+  read.reset();
+  EXPECT_FALSE(clears(3, 1s));
+  const std::size_t begun = reads.size();
+  rig.pass(30s);
+  EXPECT_FALSE(clears(3, 1s));
+  EXPECT_EQ(reads.size(), begun);
+}
+
+TEST_F(Clearances, AnOrderThatAwaitsAReadHearsThatTheArchiveHangs) {
+  read.reset();
+  std::optional<Status> checked;
+  for (int turn = 0; turn < 50 && !checked; ++turn, rig.pass(200ms))
+    checked = rig.ask(query::CheckArchived{.txn = txn_of(3), .evicts = true}).checked;
+  EXPECT_EQ(checked.value().code, Errc::unavailable);
+}
+
 TEST_F(Clearances, ALookAwaitsTheNextQuestionOnlyOfANodeThatWaits) {
   for (const bool waits : {false, true}) {
     EXPECT_FALSE(clears(1, 1s));

@@ -96,6 +96,18 @@ TEST_F(Loans, DamageDuringTheWaitForThemHasTheSurveyRepeated) {
   EXPECT_TRUE(surveyed);
 }
 
+TEST_F(Loans, ASearchThatHangsOnOneNodeMovesToAnother) {
+  found.reset();
+  watch = [this](NodeId node, const Relay::Effects& effects) {
+    for (const auto& [id, task] : effects.started) {
+      if (node != 0 && std::holds_alternative<LoanTask>(task)) relays[node].finished(id, {});
+    }
+  };
+  begin({.base = 1});
+  wait(15s);
+  EXPECT_EQ(finish(), State::committed);
+}
+
 TEST_F(Loans, RecentBlocksAreReused) {
   coordinator->set_wall_clock(48h);
   begin({.reuse = 9});
