@@ -14,9 +14,9 @@ run_exec_job "$PREFIX/bin/cairn" -rdynamic some_traps.c
 
 echo "== It defines only names of the C library and of MPI, and its copies only private ones"
 mapfile -t hosts < <(ldd view | grep -oE '/[^ ]*/lib(c|mpi)\.so[^ ]*')
-# This MPI lacks the forms of its calls that end in _c.
-hooks=$(exported "$PREFIX/lib/cairn/exec/libcairn-exec.so" | sed -E 's/^(P?MPI_.*)_c$/\1/' | sort -u)
-if comm -23 - <(exported "${hosts[@]}") <<<"$hooks" | grep .; then exit 1; fi
+# Only MPICH has the calls of MPI 4.
+known=$(exported "${hosts[@]}" "$(cc -print-file-name=libmpich.so)")
+if exported "$PREFIX/lib/cairn/exec/libcairn-exec.so" | comm -23 - <(echo "$known") | grep .; then exit 1; fi
 if exported "$PREFIX"/lib/cairn/exec/cairn-* | comm -23 - <(exported "${hosts[@]}") | grep -vE "^(cairn_|$of_cpp)"; then
   exit 1
 fi

@@ -94,7 +94,7 @@ def test_two_versions_that_share_a_pack_count_as_one(cluster: Cluster, command: 
     damage(largest(packs(cluster)))
     cluster.run(command, "r", "--keep-last", 2)
     cluster.run("put", "r", 3, block(cluster, "more", b"x"), "--base", 2)
-    wait_for("its drain", lambda: info(cluster, "r", 3)["times"]["persisted"])
+    wait_for("its drain", lambda: bool(info(cluster, "r", 3)["times"]["persisted"]))
     cluster.run(command, "r", "--keep-last", 2)
     wait_for("the decision", lambda: "lost" == info(cluster, "r", 3)["state"] or not info(cluster, "r", 1))
     check(cluster, "r", 1, MiB)

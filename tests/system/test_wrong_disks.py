@@ -313,7 +313,7 @@ def return_with_a_lost_commit(start: Start, in_known_term: bool) -> Cluster:
 def test_a_node_that_returns_with_the_note_of_a_lost_commit_halts_the_catalog(start: Start) -> None:
     cluster = return_with_a_lost_commit(start, in_known_term=True)
     status = wait_for("the halt", lambda: (now := cluster.status())["nodes"][0]["needs_recovery"] and now, 60)
-    assert not status["healthy"] and 'version 2 of run "r"' in status["nodes"][0]["problem"]
+    assert not status["healthy"] and "version 2 of a run" in status["nodes"][0]["problem"]
     cluster.run("newest", "r", "--timeout", "1s", code=UNAVAILABLE)
 
 
@@ -327,7 +327,7 @@ def test_a_lost_commit_of_a_forgotten_term_halts_the_catalog_or_is_served(start:
 
     def is_halted() -> bool:
         node = cluster.status()["nodes"][0]
-        return node["needs_recovery"] and 'version 2 of run "r"' in node["problem"]
+        return node["needs_recovery"] and "version 2 of a run" in node["problem"]
 
     wait_for("the halt, or version 2", lambda: is_halted() or answer() == (0, "2\n"), 60)
     end = time.monotonic() + 4  # Time for several elections.

@@ -11,7 +11,7 @@
 
 namespace cairn::client {
 
-class Writer {
+class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are few.
  public:
   /// Returns once the rank is admitted.
   Writer(Context& context, commit::Report report, VersionId version, const Participant& me,

@@ -11,7 +11,7 @@ namespace cairn::commit {
 /// Whether a version could commit without waiting for a repair of its bases.
 using BaseCheck = std::function<bool(const Record&)>;
 
-struct OpenVersion {
+struct OpenVersion {  // NOLINT(clang-analyzer-optin.performance.Padding): there are few.
   explicit OpenVersion(const Record& opened) : record(opened), ranks(opened.ranks) {}
 
   Record record;  ///< Its times are kept up. It gains its root and totals when the index is built.
