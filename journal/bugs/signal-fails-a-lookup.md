@@ -6,3 +6,4 @@
 - **Fix:** It does so only if the caller is being killed.
 - **Test:** `test_a_signal_that_is_handled_fails_no_call`.
 - **Cost:** A program that handles Ctrl-C itself waits up to the mount's `--timeout`.
+- **Wrong at first:** It looked only for SIGKILL, which signals that dump core do not add. A tester (a model) showed it.

@@ -23,15 +23,20 @@ constexpr double passing_seconds = 1;
 /// Calls that wait for the store must not keep out those that do not.
 constexpr unsigned most_calls = 256;
 
-/// The kernel tells of every signal, and never repeats a call that has failed for one. It adds SIGKILL to
-/// those that are fatal.
+/// The kernel tells of every signal, and never repeats a call that has failed for one.
 bool is_being_killed(pid_t thread) {
   std::ifstream status(fmt::format("/proc/{}/status", thread));
   std::uint64_t pending = 0;
+  std::uint64_t harmless = 0;
+  for (const int number : {SIGCHLD, SIGCONT, SIGSTOP, SIGTSTP, SIGTTIN, SIGTTOU, SIGURG, SIGWINCH})
+    harmless |= 1U << (number - 1);
   for (std::string word; status >> word;) {
-    if (word == "SigPnd:") status >> std::hex >> pending;
+    std::uint64_t set = 0;
+    if ((word == "SigPnd:" || word == "ShdPnd:") && status >> std::hex >> set) pending |= set;
+    if ((word == "SigBlk:" || word == "SigIgn:" || word == "SigCgt:") && status >> std::hex >> set)
+      harmless |= set;
   }
-  return (pending >> (SIGKILL - 1) & 1) != 0;
+  return (pending & ~harmless) != 0;
 }
 
 /// The nodes that the kernel knows, and its open files and folders. Each is known by a number that is never

@@ -230,6 +230,14 @@ def test_a_signal_that_is_handled_fails_no_call(cluster: Cluster, tmp_path: Path
         assert b"Input/output error" in reader.communicate()[1]
 
 
+def test_a_signal_that_dumps_core_ends_a_reader(cluster: Cluster, tmp_path: Path) -> None:
+    with mounting(cluster, tmp_path / "mount", "--timeout", "1h"), cluster.paused(*range(6)):
+        reader = subprocess.Popen(["prlimit", "--core=0", "stat", tmp_path / "mount/r"])
+        wait_for("it to wait", lambda: "request_wait" in Path(f"/proc/{reader.pid}/wchan").read_text())
+        reader.send_signal(signal.SIGXCPU)
+        assert reader.wait(PATIENCE_S) == -signal.SIGXCPU
+
+
 def test_a_step_that_is_saved_anew_shows_at_once(shared: Cluster, run: str, top: Path) -> None:
     for data in b"1", b"2", b"3":
         shared.run("put", run, int(data), block(shared, "data", data), "--step", 5, "--history", "trust")
