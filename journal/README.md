@@ -153,6 +153,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [catalog-simulation](catalog-simulation.md): The simulators run the real catalog, since a stand-in had hidden a loss.
 - [model](model.md): Spin models of the commit and of the former guard.
 - [catalog-model](catalog-model.md): A model of the register, searched with each rule removed.
+- [changed-tests-0.6](changed-tests-0.6.md): Which tests the fixes of 0.6.0 made weaker, and what became of each.
 - [release-reading](release-reading.md): Reading 0.5.0 found four faults, all after a deleted run's name was used again.
 - [release-compatibility](release-compatibility.md): Data of 0.4.0 opens whole, and its programs pass, some after the changelog's step.
 - [dependencies](dependencies.md): Each call into a dependency was read beside its documents or source.

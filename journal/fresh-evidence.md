@@ -42,4 +42,4 @@ for recorded losses, which rebuilds the parity or aborts the version. So the sea
 
 - `EarlyIndex` allowed two rounds of messages after the last finish, and now three. A poll that begins after the finish cannot take fewer.
 - The new timing made seed 22 of the simulator fail on its advice. One build in 33 there claims 32,769 segments, to reach the code for large tables. That lifts the advice's cap of three copies, and this version had
-  also been placed anew. The demand on free bytes was at first waived for such a run, which a tester (a model) called weaker. It is now lowered by just that version's excess.
+  also been placed anew. The demand on free bytes was at first waived for such a run, which a tester (a model) called weaker. It is whole again, and [such a version claims no huge table](changed-tests-0.6.md).

@@ -103,10 +103,11 @@ class Work : public std::enable_shared_from_this<Work> {
     }
     if (const auto holding = flight_->advance(map())) {
       if (overlap_) return failed(Errc::invalid, reason_for(Flaw::overlap));
-      const commit::Totals totals{
-          .stored_bytes = 4 * KiB,
-          .footprint = tiers.footprint(index_.segments.back()),
-          .segments = world_.random.percent(3) ? format::small_table_segments + 1 : 0};
+      // With a false count, segments that were placed anew would pass for the padding of tiny ones.
+      const bool claims_huge_table = world_.random.percent(3) && !tiers.outweighs_copies(index_);
+      const commit::Totals totals{.stored_bytes = 4 * KiB,
+                                  .footprint = tiers.footprint(index_.segments.back()),
+                                  .segments = claims_huge_table ? format::small_table_segments + 1 : 0};
       holdings_.add(*holding);
       tiers.segment(index_.segments.back()).settled = true;
       return TaskResult{.holdings = holdings_.joined(), .root = tiers.add_index(index_), .totals = totals};

@@ -40,6 +40,17 @@ std::uint64_t Tiers::footprint(SegmentNumber number) const {
   return shard_bytes({number, 0}) * segments_[number].ref.placement.shards();
 }
 
+bool Tiers::outweighs_copies(const Index& index) const {
+  const TxnId txn = segments_[index.segments.back()].ref.id.pack.txn;
+  std::uint64_t placed = 0;
+  for (SegmentNumber number = 0; number < segments_.size(); ++number) {
+    if (segments_[number].ref.id.pack.txn == txn) placed += footprint(number);
+  }
+  std::uint64_t stored = 0;
+  for (const SegmentNumber number : index.segments) stored += segments_[number].ref.length;
+  return placed > 3 * stored;
+}
+
 format::FrameRef Tiers::add_index(Index index) {
   const format::SegmentRef& own = segments_[index.segments.back()].ref;
   return indexes_.emplace(format::FrameRef{own, 0, own.length}, std::move(index)).first->first;

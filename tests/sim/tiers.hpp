@@ -87,6 +87,8 @@ class Tiers {
   std::optional<SegmentNumber> place(const commit::ClusterMap& map, TxnId txn, std::uint32_t length);
   Segment& segment(SegmentNumber number) { return segments_[number]; }
   std::uint64_t footprint(SegmentNumber number) const;
+  /// Whether its transaction has placed more than three copies of its segments would take.
+  bool outweighs_copies(const Index& index) const;
   format::FrameRef add_index(Index index);
   const Index& index(const format::FrameRef& root) const { return indexes_.at(root); }
 
