@@ -32,7 +32,7 @@ test: all
 	scripts/test.sh $(JOBS) $(WORKERS) $(PRESET)
 
 known-bugs: all wheel
-	/usr/bin/python3 -m pytest tests/known_bugs -n $(WORKERS) -rsx --durations 10
+	/usr/bin/python3 -m pytest tests/known_bugs -n $(WORKERS) --dist loadgroup -rsx --durations 10
 
 lint: test-packages configure
 	scripts/lint.sh

@@ -16,7 +16,9 @@ import pytest
 HERE = Path(__file__).resolve().parent
 CHECKOUT = HERE.parents[1]
 REASONS: dict[str, str] = tomllib.loads((HERE / "bugs.toml").read_text())
-LIMIT_S = 600
+LIMIT_S = 300
+# Scripts with dozens of nodes or hundreds of ranks take turns, or they would use up the process IDs.
+CROWDED = re.compile(r"lib\.(large|stress|commit)\b")
 
 
 def test_each_script_is_listed() -> None:
@@ -36,8 +38,13 @@ def run_script(name: str, folder: Path) -> tuple[int, str]:
     return done.returncode, done.stdout + ("cannot judge: out of time\n" if late else "")
 
 
+def case_of(name: str) -> object:
+    crowded = CROWDED.search((HERE / "scripts" / name).read_text())
+    return pytest.param(name, marks=[pytest.mark.xdist_group("crowded")] if crowded else [])
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="the scripts mount, change user and make namespaces")
-@pytest.mark.parametrize("name", REASONS)
+@pytest.mark.parametrize("name", map(case_of, REASONS))
 def test_known_bug(name: str, tmp_path: Path) -> None:
     for part in "include", "scripts", "tests", "tools", "examples", "docs", "README.md":
         (tmp_path / part).symlink_to(CHECKOUT / part)
