@@ -10,3 +10,6 @@
 Each script has its own namespaces, so it signals no stranger when process IDs wrap, and leaves no process.
 
 A bug that depends on timing can show in other words than those in `bugs.toml`. With so many scripts that would fail CI by chance, so a script fails the test only if three runs in a row end otherwise. One that is broken, as by a changed flag, still does.
+
+In that same run of CI, `test_looks_at_a_slow_archive_run_side_by_side` waited 15.4 s under TSan, where it allows 15. Just then clang-tidy had been given a higher priority than the tests, by hand.
+On an idle machine the wait is 1.8 to 2.0 s, in 0.5.0, in the new code and under TSan. So starvation is the likely cause, and the test is unchanged.
