@@ -309,6 +309,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Recovery, backups and the catalog
 
+- [A recovery let a batch job save that had been shut out](recovery-lets-an-ousted-batch-job-save.md)
+- [A backup passed its check without a version that a purge had taken](backup-passes-with-a-lost-version.md)
 - [An issued credential could not `recover`, and was not told why](administrator-cannot-recover.md)
 - [After going back twice to one backup, a backup from between cannot be taken](backup-between-two-returns-is-refused.md)
 - [A catalog that had gone back gave an older version, though nodes had notes of a newer one](catalog-behind-its-notes.md)
@@ -410,6 +412,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Nodes, disks and the network
 
+- [A node waits for a disk that was mounted once by mistake (open)](stray-mount-strands-the-folders.md)
+- [In an outage, the third replaced disk never started](third-new-disk-never-starts.md)
 - [A retired host came back as a rack of its own](host-added-again-loses-its-rack.md)
 - [A repeated `cairn add` ignored its flags](add-again-ignores-its-flags.md)
 - [An added node took an HTTP port that nobody had reserved](add-takes-an-unreserved-port.md)
@@ -476,6 +480,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Credentials and secrets
 
+- [Users' calls failed at the moment that all nodes were back](users-jobs-fail-at-a-restart-of-all-nodes.md)
+- [Old disks and a still older archive revived a credential](older-archive-revives-a-revoked-credential.md)
 - [A changed client could fill the room that is kept for repairs](client-takes-the-room-of-repairs.md)
 - [The log did not say that a colleague had aborted a version](log-misses-a-colleagues-abort.md)
 - [A halted cluster told every user the name of another's run](halted-cluster-names-a-run.md)
@@ -500,6 +506,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Upgrades
 
+- [Release 0.5.0 recovered from an archive of 0.6.0](old-release-recovers-an-upgraded-archive.md)
 - [Release 0.3.0 served the folders of an upgraded cluster](old-release-runs-on-upgraded-folders.md)
 - [The first start after an upgrade took a bare mount point for a lost disk](upgrade-before-the-mount.md)
 - [An upgrade gave up a commit that other members had aborted](upgrade-gives-up-an-aborted-commit.md)

@@ -231,7 +231,7 @@ class Node {
   ArchiveWatch archive_watch_{node_, own_archive_, router_};
   MapStore registry_{node_, router_};
   MetNodes met_{node_, router_, [this] { return relay_.contact().in_touch; },
-                [this] { return mounts_.is_unrecorded(); }};
+                [this] { return mounts_.replacements(); }};
   catalog::Catalog catalog_{node_.config,          node_.book, node_.self,
                             node_.session.network, router_,    std::bind_front(&Node::ask_archive, this)};
   OutcomeHandler housekeeper_{node_, catalog_, router_};

@@ -22,13 +22,17 @@ def copy(tmp_path: Path) -> Path:
     return tmp_path / "copy"
 
 
-@pytest.fixture
-def cluster(start: Start, archive: Path) -> Cluster:
+def start_cold(start: Start, archive: Path, count: int) -> Cluster:
     """Version 1 is only in the archive, and a rule keeps the last."""
-    cluster = start("--nodes", 4, "--capacity", "256MiB", "--archive", archive)
+    cluster = start("--nodes", count, "--capacity", "256MiB", "--archive", archive)
     put_cold(cluster, "r", 1, SIZE)
     cluster.run("retain", "r", "--keep-last", 1)
     return cluster
+
+
+@pytest.fixture
+def cluster(start: Start, archive: Path) -> Cluster:
+    return start_cold(start, archive, len(NODES))
 
 
 def cp(source: str | Path, target: Path) -> None:
@@ -183,9 +187,24 @@ def test_the_check_of_a_copy_covers_every_version_and_the_latest_head(cluster: C
     back_up(cluster, archive, copy)
 
 
-def test_half_of_the_folders_go_on_in_a_backup_from_before_a_recovery(cluster: Cluster, archive: Path,
-                                                                      copy: Path) -> None:
-    cluster.wipe(*NODES)
+def test_the_check_fails_for_a_version_that_is_known_to_be_lost(cluster: Cluster, archive: Path,
+                                                               copy: Path) -> None:
+    for pack in packs(archive):
+        pack.unlink()
+    cluster.run("verify", code=1)
+    wait_state(cluster, "r", 1, "lost")
+    wait_for("the log to say so", lambda: cluster.json("ls", "r", "--archive", archive)[0]["state"] == "lost")
+    with cluster.paused(*NODES):
+        cp(archive, copy)
+    for where in (), ("--archive", copy):
+        assert "version 1 of" in cluster.run("verify", *where, code=1).err
+
+
+@pytest.mark.parametrize("count", [4, 6])
+def test_half_of_the_folders_go_on_in_a_backup_from_before_a_recovery(start: Start, archive: Path, copy: Path,
+                                                                      count: int) -> None:
+    cluster, nodes = start_cold(start, archive, count), range(count)
+    cluster.wipe(*nodes)
     back_up(cluster, archive, copy)
     cluster.up(code=None)
     cluster.run("recover", "--yes")
@@ -193,9 +212,15 @@ def test_half_of_the_folders_go_on_in_a_backup_from_before_a_recovery(cluster: C
     put(cluster, "r", 2, SIZE)
     cluster.run("persist", "r", 2)
     cluster.down()
-    cluster.wipe(0, 1)
-    turn_to(cluster, archive, copy)
-    wait_for("the nodes to start", lambda: cluster.run("recover", "--yes", code=None).code == 0)
+    cluster.wipe(*nodes[:count // 2])
+    turn_to(cluster, archive, copy, *nodes)
+    cluster.wait_status("the survivors' wait", lambda now: all(
+        "is this cluster's" in node["problem"] or node["reachable"] for node in now["nodes"][count // 2:]))
+    cluster.wait_status("the blank folders", lambda now: all(
+        "is blank" in node["problem"] or node["reachable"] for node in now["nodes"][:count // 2]))
+    cluster.run("recover", "--yes", "--timeout", "90s")
+    if count > 4:
+        return  # Three disks may take version 2 with them.
     cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
     cluster.run("recover", "--older-archive")
     cluster.run("persist", "r", 2)
@@ -239,7 +264,7 @@ def test_the_last_folder_is_taken_by_a_recovery(cluster: Cluster, archive: Path,
     for node in (0, 1, 2):
         cluster.start_node(node)
     cluster.wait_status("the call for help", lambda now: any(node["needs_recovery"] for node in now["nodes"]))
-    wait_for("the nodes to start", lambda: cluster.run("recover", "--yes", code=None).code == 0)
+    cluster.run("recover", "--yes")
     assert info(cluster, "the-later-run", 1)
 
 

@@ -96,6 +96,40 @@ def test_on_old_disks_credentials_wait_for_the_archive(cluster: Cluster, tmp_pat
     cluster.run("get", "r", 1, "data", *revoked, code=REFUSED)
 
 
+def test_a_users_command_outlasts_the_wait_for_the_archive(cluster: Cluster, tmp_path: Path) -> None:
+    ada = issue(cluster, "ada", *READER)
+    cluster.kill(*NODES)
+    start_without_archive(cluster, tmp_path)
+    patient = cluster.spawn("get", "r", 1, "data", *ada, "--timeout", "5min")
+    for _ in range(2):
+        wait_for("the reason", lambda: '"ada" waits' in cluster.run("ls", *ada, "--timeout", "2s", code=None).err)
+    (tmp_path / "away").rename(tmp_path / "archive")
+    assert patient.finish().out == content("r", 1, KiB)
+
+
+def test_old_disks_and_a_still_older_archive_vouch_for_no_credential(cluster: Cluster, tmp_path: Path) -> None:
+    ada = issue(cluster, "ada", *READER)
+    with cluster.paused(*NODES):
+        copy_tree(tmp_path / "archive", tmp_path / "backup")
+    cluster.run("retain", "r", "--keep-last", 5)
+    for version in (2, 3):
+        put(cluster, "r", version, KiB)
+        cluster.run("persist", "r", version)
+    old = [cluster.snapshot(node) for node in NODES]
+    cluster.run("credential", "revoke", "ada")
+    put_back(cluster, old)
+    shutil.rmtree(tmp_path / "archive")
+    (tmp_path / "backup").rename(tmp_path / "archive")
+    cluster.up(code=None)
+    cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+    told = cluster.run("recover", "--older-archive", "--timeout", "3min").err
+    assert '"ada"' in told and "pins may be missing" in told
+    assert listed(cluster) == {"ada": "waiting"}
+    cluster.run("get", "r", 1, "data", *ada, "--timeout", "1s", code=UNAVAILABLE)
+    cluster.run("credential", "confirm")
+    cluster.run("get", "r", 1, "data", *ada)
+
+
 def test_after_a_recovery_from_a_backup_credentials_wait_for_the_owner(cluster: Cluster,
                                                                        tmp_path: Path) -> None:
     ada, bob, _ = issue(cluster, "ada", *ADMIN), issue(cluster, "bob", *READER), issue(cluster, "cy", *READER)

@@ -14,7 +14,9 @@ HARNESS = [sys.executable, "-m", "tools.faults"]
                                          (4, "storm crash-all outvote")])
 def test_the_promises_hold_under_faults(tmp_path: Path, seed: int, kinds: str) -> None:
     flags = f"--seed {seed} --faults 4 --kinds {kinds}".split()
-    subprocess.run([*HARNESS, "run", "--dir", str(tmp_path), *flags], cwd=ROOT, check=True)
+    done = subprocess.run([*HARNESS, "run", "--dir", str(tmp_path), *flags], cwd=ROOT, text=True,
+                          stdout=subprocess.PIPE)
+    assert done.returncode == 0, " | ".join(done.stdout.splitlines())  # A summary shows only the first line.
 
 
 def test_load_and_checker_work_apart_from_the_faults(cluster: Cluster, tmp_path: Path) -> None:

@@ -105,15 +105,20 @@ def test_the_disk_can_still_be_taken(start: Start, tmp_path: Path, disk: str) ->
         cluster.kill(5)
 
 
-def test_the_third_in_turn_waits_until_the_archive_knows_of_the_others(start: Start, tmp_path: Path) -> None:
+def test_in_an_outage_two_older_folders_stand_in_for_the_archive(start: Start, tmp_path: Path) -> None:
     hosts = Move(start, tmp_path)
-    cluster = hosts.cluster
+    cluster, late = hosts.cluster, (2, 3, 4, 5)
     with drain_held(cluster):
-        for node in (3, 4):
+        for node in late:
             hosts.move(node)
             wait_for("its start", (hosts.point / f"node-{node}/map").exists)
-            cluster.wait_serving()
-        hosts.move(5)
-        cluster.wait_status("its wait", lambda status: "has taken note" in status["nodes"][5]["problem"])
-        assert not (hosts.point / "node-5").exists()
+            cluster.wait_healthy()
+        hosts.move(1)
+        cluster.wait_status("its wait", lambda status: "has taken note" in status["nodes"][1]["problem"])
+        assert not (hosts.point / "node-1").exists()
+
+        cluster.kill(*late)
+        hosts.boot(*late, mounted=True)
+        cluster.wait_status("the hidden folders", lambda status: all(map(is_hidden, status["nodes"][2:])))
+        hosts.on_hosts(late, "umount", "--lazy", hosts.point)
     cluster.wait_healthy()

@@ -45,6 +45,26 @@ def test_a_fence_outlives_the_catalogs_without_a_version(start: Start, tmp_path:
     put(cluster, "r", 3, KiB, "--job", "third")
 
 
+@pytest.mark.parametrize("catalogs_left", [0, 1])
+def test_a_batch_job_stays_shut_out_through_recoveries(start: Start, tmp_path: Path, catalogs_left: int) -> None:
+    archive = tmp_path / "archive"
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", archive)
+    cluster.env["SLURM_JOB_ID"] = "100"
+    persist(cluster, "r", "--job", "old")
+    cluster.env["SLURM_JOB_ID"] = "200"
+    cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", "the-heir", "--take-over")
+    wait_for("the fence's entry", lambda: entries_with_the_fence(archive))
+    cluster.env["SLURM_JOB_ID"] = "100"
+    for launch in ("second", "third"):
+        cluster.kill(*NODES)
+        cluster.wipe(*NODES[catalogs_left:])
+        cluster.up(code=None)
+        cluster.run("recover", "--yes")
+        assert "from this batch job" in put(cluster, "r", 2, KiB, "--job", launch, code=REFUSED).err
+    cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", "last", "--take-over")
+    put(cluster, "r", 2, KiB, "--job", "next")
+
+
 @pytest.mark.parametrize("catalogs_left", [0, 1, 2])
 def test_a_fence_that_only_lost_catalogs_had_holds(start: Start, tmp_path: Path, catalogs_left: int) -> None:
     """Two of four members have every write, so only then does the owner of the other run keep it."""

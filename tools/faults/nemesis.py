@@ -237,7 +237,8 @@ class Nemesis:
             elif kind == "wipe":
                 self.cluster.wipe(node)
                 self.blank.add(node)
-                if len(self.blank) == 3:  # It waits until the archive has taken note of the other two.
+                # With too few older folders, it waits until the archive has taken note of the blank ones.
+                if len(self.blank) >= max(3, len(self.cluster.members) - 1):
                     self.reject_uploads(False)
             else:
                 self.cluster.roll_back(node, self.snapshots.pop(node))

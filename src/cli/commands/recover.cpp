@@ -15,12 +15,14 @@ void take_older_archive(const Arguments& arguments) {
   // A new coordinator knows nothing of the order, so it is repeated until there is nothing left to take.
   // Until the mend, only the catalog knows which of the archive's versions the cluster has gone back from.
   bool accepted = false;
+  std::string decided;
   const auto taken = [&] {
     const auto order = attempt([&] { return session.ask(commit::query::TakeOlderArchive{}, {timeout}); });
     accepted |= order.ok();
     if (order.ok() || order.code() == Errc::unavailable) return false;
     if (order.code() != Errc::refused) raise(order.failure());
     const auto log = session.ask(commit::query::Health{}, {timeout}).health.log;
+    decided = log.decided;
     accepted |= log.gap.has_value();  // The command is being repeated.
     if (!accepted || log.behind) raise(order.failure());
     return !log.gap;
@@ -29,6 +31,7 @@ void take_older_archive(const Arguments& arguments) {
     fail(Errc::unavailable,
          "the archive's log is not mended yet; see `cairn status`, and run this again "
          "as long as that shows a gap or an older archive");
+  if (!decided.empty()) tell(decided);
 }
 
 /// Returns whether a flag asked for it.

@@ -42,7 +42,8 @@ void verify_all(const Arguments& arguments) {
   for (const std::string& name : arguments.has("RUN") ? arguments.all("RUN") : store.runs()) {
     const Run run = store.run(name);
     for (const VersionInfo& info : run.versions()) {
-      if (info.state != State::committed && info.state != State::persisted) continue;
+      const bool lacks_packs = info.state == State::lost && info.times.persisted > 0ms;
+      if (info.state != State::committed && info.state != State::persisted && !lacks_packs) continue;
       const Target target{run, info.version};
       const auto verified = attempt([&] { verify_one(target, show); });
       // It has been pruned meanwhile.

@@ -28,6 +28,7 @@ LogPayload Bulletin::compose() const {
   for (const Fence& fence : ledger.unlogged_fences() | std::views::take(most_fences)) {
     news.fences.insert(fence);
     news.owners[fence.first] = ledger.run(fence.first).record.owner;
+    news.ousted[fence.first] = ledger.run(fence.first).record.ousted;
   }
   return news;
 }

@@ -41,6 +41,7 @@ bool FenceLog::fill(LogPayload& payload) {
   payload.fences.insert(sent_.begin(), sent_.end());
   for (const auto& [run, job] : payload.fences) {
     if (const std::string& owner = ledger.run(run).record.owner; !owner.empty()) payload.owners[run] = owner;
+    payload.ousted[run] = ledger.run(run).record.ousted;
   }
   return to_repeat_.size() <= fences_per_entry;
 }

@@ -54,6 +54,7 @@ struct Remains {
   Ancestors ancestors;
   std::map<Fence, Incarnation> fences;                                ///< With who last logged each.
   std::map<std::string, std::pair<std::string, Incarnation>> owners;  ///< Of their runs, likewise.
+  decltype(LogPayload::ousted) ousted;
   struct LoggedKey {
     LastingKey latest;
     Incarnation incarnation = 0;
@@ -105,5 +106,8 @@ std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& rem
 
 /// Restores the versions, then marks the ledger as founded.
 void found(Ledger& ledger, const Remains& remains, const Membership& members);
+
+/// For a catalog that no archive can vouch for: its disks may have been put back.
+void allow_for_old_disks(Ledger& ledger);
 
 }  // namespace cairn::commit

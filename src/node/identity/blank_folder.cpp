@@ -18,6 +18,8 @@ namespace fs = std::filesystem;
 
 /// As many as a segment has parity shards.
 constexpr std::size_t most_blank = 2;
+/// One of them may be down when the old folders return.
+constexpr std::ptrdiff_t least_witnesses = 2;
 constexpr Millis census_patience = 1s;
 constexpr Millis census_rest = 200ms;
 /// All nodes may be waiting, and each asks all.
@@ -28,7 +30,7 @@ struct Acquaintances {
   bool in_touch = false;  ///< With a coordinator, so it has met every node that serves.
   Membership members;
   bool blank = false;  ///< It waits on a blank folder, and knows nothing.
-  bool unrecorded = false;
+  Replacements replacements;
 };
 
 struct GetMetNodes {
@@ -68,8 +70,8 @@ class FolderCensus {
     bool served = false;
     blank_ = std::erase_if(answers, [](const auto& answer) { return answer.second.blank; });
     for (auto& [node, answer] : answers) {
-      if (!answer.unrecorded) doubted.erase(node);
-      unrecorded_ |= answer.unrecorded;
+      if (is_remembered(node, answers)) doubted.erase(node);
+      unrecorded_ |= doubted.contains(node);
       met.merge(answer.met);
       served |= answer.in_touch;
     }
@@ -92,6 +94,17 @@ class FolderCensus {
   Millis rest() const { return std::max(census_rest, census_rest_per_node * std::ssize(members_)); }
 
  private:
+  /// Whether the node's old folder would be known for that, if it came back with all others that are hidden.
+  bool is_remembered(NodeId node, const std::map<NodeId, Acquaintances>& answers) const {
+    const std::optional<std::uint64_t> moves = answers.at(node).replacements.unrecorded;
+    const auto knows = [&, address = to_string(members_[node].address)](const Acquaintances& other) {
+      const auto known = other.replacements.known.find(address);
+      return !other.replacements.unrecorded && known != other.replacements.known.end() &&
+             known->second >= moves;
+    };
+    return !moves || std::ranges::count_if(answers | std::views::values, knows) >= least_witnesses;
+  }
+
   std::map<NodeId, Acquaintances> ask_all() {
     std::map<NodeId, std::future<Result<Acquaintances>>> calls;
     for (const NodeId node : present_nodes(members_)) {
@@ -210,7 +223,7 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
         "such as {}. Mount the disks, or start those nodes. If the disks are new, run `cairn recover --yes`",
         self, own.folder.string(), doubted.size(), fmt::join(doubted | std::views::take(4), ", "));
     if (census.awaits_record())
-      why += ". A folder that was blank counts until the archive has taken note of it";
+      why += ". A folder that was blank counts until the archive has taken note of it, or two older ones";
     if (!census.archive_trouble().empty())
       why += ". A new cluster starts once its archive answers: " + census.archive_trouble();
     {
@@ -227,7 +240,7 @@ void await_folder(const ClusterConfig& config, NodeId self, const std::stop_toke
 }
 
 MetNodes::MetNodes(Resources& node, net::Router& router, std::function<bool()> in_touch,
-                   std::function<bool()> is_unrecorded)
+                   std::function<Replacements()> replacements)
     : node_(node), file_(node.own().folder / "met") {
   if (auto kept = attempt([&] { return read_sealed<std::set<NodeId>>(file_); }); kept.ok()) {
     met_ = std::move(kept.value());
@@ -237,9 +250,9 @@ MetNodes::MetNodes(Resources& node, net::Router& router, std::function<bool()> i
   }
   chores_.run(file_, [this] { write_file_durably(file_, seal(met())); });
   net::serve_now<GetMetNodes>(
-      router, [this, in_touch = std::move(in_touch), is_unrecorded = std::move(is_unrecorded)](GetMetNodes) {
+      router, [this, in_touch = std::move(in_touch), replacements = std::move(replacements)](GetMetNodes) {
         note_map();
-        return Acquaintances{met(), in_touch(), *node_.book.read(), false, is_unrecorded()};
+        return Acquaintances{met(), in_touch(), *node_.book.read(), false, replacements()};
       });
 }
 

@@ -1,7 +1,7 @@
 // A folder on a bare mount point looks like one on a new disk, and the mount would hide whatever it took.
 // Parity covers two such folders. So a node that has had a folder starts on a blank one by itself only if all
 // other such nodes but one answer and have theirs. One that has started so counts as blank until the archive
-// knows that, since all nodes that know it may be hidden too.
+// knows that, or two nodes whose own folders cannot be hidden with it.
 #pragma once
 
 #include <set>
@@ -19,6 +19,12 @@ inline std::filesystem::path unrecorded_file(const std::filesystem::path& folder
   return folder / "unrecorded";
 }
 
+/// In counts of FolderMount::moves.
+struct Replacements {
+  std::optional<std::uint64_t> unrecorded;     ///< The node's own folder, while it has that file.
+  std::map<std::string, std::uint64_t> known;  ///< Those that it has heard of, by address.
+};
+
 /// Gives the operator's word in advance. It does nothing to a folder that a node has used.
 void allow_blank_folder(const std::filesystem::path& folder);
 
@@ -31,7 +37,7 @@ class MetNodes {
  public:
   /// Make it before the folder gets a map.
   MetNodes(Resources& node, net::Router& router, std::function<bool()> in_touch,
-           std::function<bool()> is_unrecorded);
+           std::function<Replacements()> replacements);
 
   /// Call it often. It does not wait.
   void note_map();

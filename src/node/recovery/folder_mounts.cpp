@@ -5,7 +5,6 @@
 #include "archive/names.hpp"
 #include "base/node_name.hpp"
 #include "node/common/sealed.hpp"
-#include "node/identity/blank_folder.hpp"
 #include "node/identity/map_store.hpp"
 #include "node/identity/mount_points.hpp"
 
@@ -112,6 +111,16 @@ void FolderMounts::outrank_old_folder() {
 FolderMounts::Memory FolderMounts::memory() const {
   const std::lock_guard lock(mutex_);
   return memory_;
+}
+
+Replacements FolderMounts::replacements() const {
+  const std::lock_guard lock(mutex_);
+  Replacements all;
+  if (unrecorded_) all.unrecorded = must_outrank_ ? UINT64_MAX : memory_.own.value().moves;
+  for (const auto& [address, mount] : memory_.known) {
+    if (mount.moves >= moves_of_replacement) all.known[address] = mount.moves;
+  }
+  return all;
 }
 
 MountTable FolderMounts::news_for(const std::string& address) const {

@@ -7,6 +7,7 @@
 
 #include "node/common/file_chores.hpp"
 #include "node/hosts/relay_host.hpp"
+#include "node/identity/blank_folder.hpp"
 #include "node/identity/mount_points.hpp"
 #include "node/identity/own_archive.hpp"
 
@@ -47,8 +48,7 @@ class FolderMounts {
   void demand_mounted(const archive::Patience& patience);
   /// While there is one, the node must not serve.
   std::optional<AwaitedMount> awaited() const;
-  /// Whether the folder has replaced another with no operator, and the archive does not know that yet.
-  bool is_unrecorded() const { return unrecorded_; }
+  Replacements replacements() const;
   void stop();
 
  private:

@@ -1,0 +1,12 @@
+# Old disks and a still older archive revived a credential
+
+**Found by** a tester (a model), who put back a whole site: snapshots of the nodes, and an earlier backup of the archive.
+
+**How it showed.** A credential that was revoked after both rightly waited. `recover --older-archive` ended the wait in silence, and the credential deleted a run.
+
+**Cause.** After a restart of all nodes, the doubt about the disks ended with the first entry that got into the log. An archive that is behind the catalog proves nothing about the disks.
+
+**Fix.** If the order comes while that doubt lasts, it does what a recovery does, by the same function: credentials wait for the owner, and rules spare the present versions. The command names them.
+It costs a `credential confirm` also where the disks were current, which the store cannot know.
+
+**Test.** `test_old_disks_and_a_still_older_archive_vouch_for_no_credential` in `tests/system/test_ended_access.py`.
