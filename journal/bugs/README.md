@@ -392,6 +392,11 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Room
 
+- [One user's ensemble took all open versions](one-user-takes-all-open-versions.md)
+- [A version that could never fit cost a modest run its checkpoint](oversized-version-aborts-a-modest-run.md)
+- [Another user's job with the same token stopped a deadline](same-token-stops-anothers-deadline.md)
+- [A stalled version kept other users' room for an hour](kept-room-goes-to-a-stalled-version.md)
+- [An idle version hid a deadlock behind it](idle-version-hides-a-deadlock.md)
 - [A small node that is down counts as large (open)](dead-small-node-counts-as-large.md)
 - [`du` showed a full quota as empty](du-shows-a-full-quota-as-empty.md)
 - [A version that had filled some nodes waited for an hour](full-nodes-hang-a-version.md)

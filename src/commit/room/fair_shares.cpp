@@ -62,7 +62,7 @@ std::vector<UserClaims> claims_of(const Ledger& ledger, const OpenVersions& vers
 
 FairShares::FairShares(const Ledger& ledger, const OpenVersions& versions, const Room& room,
                        const std::string* asking)
-    : overdraft_(room.limit / 64) {
+    : overdraft_(room.little()) {
   // Nobody waits then, and a step must not take time for each of many tiny runs.
   if (asking == nullptr && room.used() + room.wanted < room.limit / 8) return;
   const std::vector<UserClaims> users = claims_of(ledger, versions, asking);

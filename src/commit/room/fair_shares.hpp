@@ -18,6 +18,7 @@ class FairShares {
   FairShares(const Ledger& ledger, const OpenVersions& versions, const Room& room,
              const std::string* asking = nullptr);
 
+  bool modest(std::string_view run) const { return modest_.contains(run); }
   /// Whether runs that are not modest will give room back with no help from their writers.
   bool large_ones_drain() const { return large_ones_drain_; }
   /// For a run's first version no room can have been kept, so modest runs may overdraw by this much together.

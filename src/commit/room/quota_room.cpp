@@ -13,7 +13,7 @@ Victim break_quota_deadlock(const CoordinatorState& state, const Line& line, con
   const OpenVersion* last = &blocked;
   for (const OpenVersion* other : line) {
     if (other->room() == 0 || !covers(quota.prefix, other->record.run)) continue;
-    const bool writes = !other->finished() && (other->record.job != blocked.record.job ||
+    const bool writes = !other->finished() && (!same_job(state.ledger, other->record, blocked.record) ||
                                                other->grew_within(finishing_grace, state.now));
     if (!other->quota && (writes || will_commit(state.ledger, *other))) return std::nullopt;
     last = other;
@@ -38,7 +38,7 @@ void QuotaRoom::choose_leaders(const Line& line, const Line& pressing) {
   for (const OpenVersion* version : line) {
     for (const Quota* quota : quotas_over(ledger_, version->record.run)) {
       Use& use = uses_.at(quota);
-      if (use.yields(*version) && !version->finished()) use.of_others += version->room();
+      if (yields(use, *version) && !version->finished()) use.of_others += version->room();
     }
   }
 }
@@ -62,7 +62,7 @@ QuotaRoom::Left QuotaRoom::left(const OpenVersion& version, bool newcomer) const
     const Use& use = uses_.at(quota);
     if (newcomer && use.blocks) return {0, quota};
     // One that will not wait is not refused for the half.
-    if (!use.yields(version) || version.options.when_full == WhenFull::refuse) continue;
+    if (!yields(use, version) || version.options.when_full == WhenFull::refuse) continue;
     const std::uint64_t half =
         newcomer && use.blocks_others ? 0 : less(*quota->buffer_bytes / 2, use.of_others);
     if (half < least.bytes) least = {half, quota, true};
@@ -82,7 +82,7 @@ void QuotaRoom::note_grant(const OpenVersion& version, std::uint64_t bytes) {
   for (const Quota* quota : quotas_over(ledger_, version.record.run)) {
     Use& use = uses_[quota];
     use.open += bytes;
-    if (use.yields(version)) use.of_others += bytes;
+    if (yields(use, version)) use.of_others += bytes;
   }
 }
 

@@ -35,11 +35,11 @@ class QuotaRoom {
     std::uint64_t of_others = 0;  ///< In unfinished versions.
     bool blocks = false;
     bool blocks_others = false;
-
-    bool yields(const OpenVersion& version) const {
-      return leader != nullptr && version.record.job != leader->record.job;
-    }
   };
+
+  bool yields(const Use& use, const OpenVersion& version) const {
+    return use.leader != nullptr && !same_job(ledger_, version.record, use.leader->record);
+  }
 
   const Ledger& ledger_;
   std::map<const Quota*, Use> uses_;  ///< Of all that are over an open version.

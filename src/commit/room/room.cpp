@@ -16,6 +16,8 @@ constexpr Millis full_nodes_grace = 10s;
 constexpr Millis shrinking_grace = 2s;
 // Enough for nodes to pass over a version that the archive does not show, and to have the next looked for.
 constexpr Millis look_grace = 8s;
+// A longer deadline than the default is not had at others' cost.
+constexpr Millis longest_stall = 60s;
 
 // Runs take their places in opening order, and each fills its places in ID order.
 Line form_line(const CoordinatorState& state, OpenVersions& versions) {
@@ -80,13 +82,13 @@ bool room_will_return(const CoordinatorState& state, const Line& line) {
 
 // A job that waits for the drain in one version can do nothing in its others.
 void excuse_jobs_that_wait(const CoordinatorState& state, const Line& line) {
-  std::set<std::string_view> jobs;
+  JobSet jobs(state.ledger);
   if (room_will_return(state, line)) {
     for (const OpenVersion* version : line) {
-      if (waits_for_room(state.roster, *version)) jobs.insert(version->record.job);
+      if (waits_for_room(state.roster, *version)) jobs.insert(version->record);
     }
   }
-  for (OpenVersion* version : line) version->ranks.excuse(jobs.contains(version->record.job));
+  for (OpenVersion* version : line) version->ranks.excuse(jobs.contains(version->record));
 }
 
 bool sizes_differ(const NodeSessions& roster) {
@@ -155,6 +157,29 @@ Victim last_with_room(const Line& line) {
   return std::nullopt;
 }
 
+bool is_stalled(const OpenVersion& version) {
+  return !version.finished() && !version.blocked && !version.ranks.any_held() &&
+         !version.ranks.any_queued() && version.ranks.room_age() > longest_stall;
+}
+
+// Who goes for the first in line, which is blocked. Another user's modest run never does. Then the first
+// waits for that, or goes itself if that would hold up a modest run.
+Victim make_way(const CoordinatorState& state, Line line, const FairShares& shares) {
+  const Record& first = line.front()->record;
+  const auto immune = [&](const OpenVersion* version) {
+    return shares.modest(version->record.run) && !shares.modest(first.run) &&
+           !same_user(state.ledger, first, version->record);
+  };
+  const auto waits = [&](const OpenVersion* one) { return immune(one) && one->blocked && !one->quota; };
+  const auto may_end = [&](const OpenVersion* one) {
+    return immune(one) && one->room() > 0 && !one->blocked && !one->finished() && !is_stalled(*one);
+  };
+  const bool holds_up = std::ranges::any_of(line, waits) && std::ranges::none_of(line, may_end);
+  std::erase_if(line, immune);
+  if (Victim later = last_with_room(line); later || !holds_up) return later;
+  return {{first.txn, "the buffer is full, and it has taken the room of another user's fair share"}};
+}
+
 // Those that open meanwhile are given room too, so a job that tries again would be the last for ever.
 Victim next_at_full_nodes(Line line) {
   OpenVersion& first = *line.front();
@@ -185,8 +210,49 @@ bool one_may_finish(const CoordinatorState& state, const Line& line) {
   });
 }
 
+// The largest that stands still beyond its fair share, while a modest run or another user lacks room and
+// nothing can drain.
+Victim find_stalled(const CoordinatorState& state, const Line& line, const Room& room,
+                    const FairShares& shares) {
+  Line stalled;
+  std::uint64_t held = 0;
+  for (OpenVersion* version : line) {
+    if (is_stalled(*version) && !shares.modest(version->record.run))
+      held += stalled.emplace_back(version)->room();
+  }
+  if (held <= room.little() || room_will_return(state, line) || one_may_finish(state, line))
+    return std::nullopt;
+  const Record& largest = std::ranges::max(stalled, {}, &OpenVersion::room)->record;
+  // A node may be back in a moment, with its room.
+  const bool impaired = state.roster.any_impaired();
+  const auto held_up = [&](const OpenVersion* other) {
+    return !other->quota && other->ranks.shortfall() > room.free() &&
+           (!impaired || other->record.times.room_wait > longest_stall) &&
+           (shares.modest(other->record.run) || !same_user(state.ledger, largest, other->record));
+  };
+  if (std::ranges::none_of(line, held_up)) return std::nullopt;
+  return {
+      {largest.txn, fmt::format("it stood still for over {} with more than its fair share of a full buffer, "
+                                "and another run needs the room",
+                                format_duration(longest_stall))}};
+}
+
+// Those that do not wait will give their room back, but that is worth waiting for only if they have much.
+void pass_over_idle(const CoordinatorState& state, Line& line, const Room& room, const FairShares& shares) {
+  std::uint64_t held = 0;
+  auto next = line.begin();
+  for (; next != line.end() && !waits_for_room(state.roster, **next); ++next) {
+    OpenVersion& version = **next;
+    held += shares.modest(version.record.run) && is_stalled(version) ? 0 : version.room();
+    if (held > room.little() || will_commit(state.ledger, version)) return;
+    version.ranks.end_standstill();
+  }
+  line.erase(line.begin(), next);
+}
+
 // One that must go because the first in line waits, and nothing can drain.
-Victim break_deadlock(const CoordinatorState& state, const Line& line, const OpenVersions& versions) {
+Victim break_deadlock(const CoordinatorState& state, const Line& line, const Room& room,
+                      const FairShares& shares) {
   const NodeSessions& roster = state.roster;
   OpenVersion& first = *line.front();
   // Nodes keep what the archive has lost until that is mended.
@@ -208,19 +274,18 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Ope
     if (first.ranks.standstill() < std::min(deadline, full_nodes_grace) &&
         std::ranges::any_of(line, only_held))
       return std::nullopt;
-    if (first.blocked) return last_with_room(line);
+    if (first.blocked) return make_way(state, line, shares);
     // Nodes need a moment to delete the victim's shards, also for the one that is first then.
     for (OpenVersion* version : line) version->ranks.end_standstill();
     if (Victim later = next_at_full_nodes(line)) return later;
     return {{first.record.txn, "some nodes are full of its own shards, and nothing can drain; try again"}};
   }
   // A node may be back in a moment, with its room.
-  const Room room = survey_room(state, versions);
-  if (first.blocked && room.open + first.ranks.shortfall() > whole) return last_with_room(line);
+  if (first.blocked && room.open + first.ranks.shortfall() > whole) return make_way(state, line, shares);
   if (first.ranks.standstill() < deadline) return std::nullopt;
   if (!first.blocked) first.ranks.end_standstill();
   if (needed <= room.limit) {
-    if (Victim later = first.blocked ? last_with_room(line) : next_at_full_nodes(line)) return later;
+    if (Victim later = first.blocked ? make_way(state, line, shares) : next_at_full_nodes(line)) return later;
   }
   const auto held_up = [&](const OpenVersion* other) {
     return other->record.run != first.record.run && !other->quota && waits_for_room(roster, *other);
@@ -229,6 +294,23 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Ope
   return {{first.record.txn,
            "it does not fit while nodes are down or out of space, and another run needs the room; see "
            "`cairn status`"}};
+}
+
+Victim find_in_the_way(const CoordinatorState& state, Line line, const Line& at_quotas,
+                       const OpenVersions& versions) {
+  if (std::ranges::none_of(line,
+                           [&](const OpenVersion* one) { return waits_for_room(state.roster, *one); })) {
+    for (OpenVersion* version : line) version->ranks.end_standstill();
+    return std::nullopt;
+  }
+  const Room room = survey_room(state, versions);
+  const FairShares shares(state.ledger, versions, room);
+  if (Victim stalled = find_stalled(state, line, room, shares)) return stalled;
+  pass_over_idle(state, line, room, shares);
+  if (line.empty()) return std::nullopt;
+  // They may hold the room of the one that they wait for.
+  line.insert(line.end(), at_quotas.begin(), at_quotas.end());
+  return break_deadlock(state, line, room, shares);
 }
 
 }  // namespace
@@ -279,11 +361,7 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     std::erase_if(line, waits_for_quota);
     if (!victim) victim = find_refused(state, line, versions);
     if (!victim) victim = find_refused_for_looks(line);
-    if (!victim && !line.empty()) {
-      // They may hold the room of the one that they wait for.
-      line.insert(line.end(), at_quotas.begin(), at_quotas.end());
-      victim = break_deadlock(state, line, versions);
-    }
+    if (!victim) victim = find_in_the_way(state, line, at_quotas, versions);
     if (!victim) return;
     versions.abort(victim->first, Errc::buffer_full, victim->second);
   }

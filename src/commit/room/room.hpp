@@ -2,6 +2,7 @@
 // themselves, once it has been seen in the archive.
 #pragma once
 
+#include "commit/versions/job_set.hpp"
 #include "commit/versions/open_versions.hpp"
 
 namespace cairn::commit {
@@ -40,6 +41,7 @@ struct Room {
 
   /// What RoomAllocator keep for the run that leads.
   std::uint64_t half() const { return limit / 2; }
+  std::uint64_t little() const { return limit / 64; }
   std::uint64_t used() const { return unpersisted + open + uneven; }
   std::uint64_t free() const { return less(limit, used()); }
 };

@@ -48,7 +48,7 @@ RoomAllocator::RoomAllocator(const CoordinatorState& state, OpenVersions& versio
       leader_ = version;
   }
   for (OpenVersion* version : line) {
-    if (leader_ == nullptr || version->record.job != leader_->record.job) continue;
+    if (leader_ == nullptr || !same_job(ledger_, version->record, leader_->record)) continue;
     if (leader_->blocked && stands_still(*version, state.now)) version->in_turn = leader_->in_turn = true;
   }
   // Those that lead only in turn count too, since they may merely have paused.

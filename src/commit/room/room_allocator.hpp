@@ -26,7 +26,7 @@ class RoomAllocator {
   /// Of versions that one program writes in turn, none can finish before the others.
   bool leads(const OpenVersion& version) const {
     return of_leading_run(version) ||
-           (version.in_turn && leader_->in_turn && version.record.job == leader_->record.job);
+           (version.in_turn && leader_->in_turn && same_job(ledger_, version.record, leader_->record));
   }
   /// Returns whether a quota blocks it.
   bool note_quota(OpenVersion& version);

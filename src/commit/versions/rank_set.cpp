@@ -63,6 +63,7 @@ void RankSet::update(const Report& report, NodeId home) {
   if (rank.wanted > rank.room) shortfall_ -= rank.wanted - rank.room;
   if (writing.spent > rank.room) {
     room_ += writing.spent - std::exchange(rank.room, writing.spent);
+    grown_ = clock_;
     end_standstill();
   }
   rank.wanted = writing.wanted;
@@ -153,6 +154,7 @@ std::vector<std::uint32_t> RankSet::grant(std::uint64_t& free) {
     room_ += more;
     shortfall_ -= more;
     rank.room = rank.wanted;
+    grown_ = clock_;
     end_standstill();
     granted.push_back(*wanting_.begin());
   }

@@ -80,6 +80,8 @@ class RankSet {
   Millis clock() const { return clock_; }
 
   std::uint64_t room() const { return room_; }
+  /// For how long that has not grown, on the clock that deadlines use.
+  Millis room_age() const { return clock_ - grown_; }
   /// The room that ranks are waiting for.
   std::uint64_t shortfall() const { return shortfall_; }
   /// Meets wants in rank order while `free` lasts, and returns the ranks that got theirs.
@@ -123,6 +125,7 @@ class RankSet {
   bool excused_ = false;
   Millis standstill_{0};
   Millis moved_{0};
+  Millis grown_{0};
   Millis clock_{0};
   mutable Millis all_progressed_{0};  ///< No unfinished rank's last progress is older. It spares most scans.
 };

@@ -429,6 +429,78 @@ TEST_F(Standstill, AnIdleVersionThatKeepsTheRoomFromItsOwnJobStillMissesItsDeadl
   EXPECT_GE(verdicts.at(2).allowed, GiB);
 }
 
+TEST_F(Standstill, AnIdleVersionAheadHidesNoDeadlock) {
+  begin(1, "idle", "a", KiB);
+  Writing& first = begin(2, "first", "b", 1800 * MiB);
+  Writing& second = begin(3, "second", "c", 1800 * MiB);
+  live(500ms);
+  first.wanted = second.wanted = 2500 * MiB;
+  live(finishing_grace + 1s, {1, 2});
+  EXPECT_EQ(ending(3).code, Errc::buffer_full);
+  EXPECT_GE(verdicts.at(2).allowed, first.wanted);
+  EXPECT_TRUE(open(1));
+}
+
+TEST_F(Standstill, AStalledVersionGivesUpAnotherUsersRoomAfterAMinute) {
+  user = "ada";
+  begin(1, "large", "a", writable(4 * GiB)).options.deadline = 1h;
+  user = "bob";
+  begin(2, "small", "b").wanted = 100 * MiB;
+  live(58s);
+  EXPECT_TRUE(open(1));
+  live(4s);
+  EXPECT_THAT(ending(1).message, HasSubstr("stood still"));
+  EXPECT_GE(verdicts.at(2).allowed, 100 * MiB);
+}
+
+TEST_F(Standstill, AStalledVersionThatHoldsUpNoOtherUserKeepsItsDeadline) {
+  user = "ada";
+  begin(1, "large", "a", 2 * GiB).options.deadline = 1h;
+  begin(2, "also-large", "b").wanted = 3 * GiB;
+  live(70s);
+  EXPECT_TRUE(open(1) && open(2));
+}
+
+TEST_F(Standstill, AModestRunIsNotAbortedForAnotherUsersLargeVersion) {
+  user = "ada";
+  Writing& large = begin(1, "large", "a", writable(4 * GiB) - 100 * MiB);
+  user = "bob";
+  Writing& small = begin(2, "small", "b", 100 * MiB);
+  live(500ms);
+  large.wanted += 10 * MiB;
+  live(2 * finishing_grace, {2});
+  EXPECT_TRUE(open(1) && open(2));
+  small.wanted += 100 * MiB;
+  live(500ms);
+  EXPECT_THAT(ending(1).message, HasSubstr("fair share"));
+  EXPECT_GE(verdicts.at(2).allowed, small.wanted);
+}
+
+TEST_F(Standstill, AnotherUsersJobWithTheSameTokenStopsNoDeadline) {
+  user = "ada";
+  commit(1, "earlier", 3 * GiB);
+  begin(2, "state", "job").wanted = GiB;
+  user = "";  // Its rank 0 has yet to come.
+  begin(3, "plots", "job");
+  user = "bob";
+  begin(4, "unrelated", "job");
+  live(2 * deadline);
+  EXPECT_TRUE(open(2) && open(3));
+  EXPECT_THAT(ending(4).message, HasSubstr("no progress"));
+}
+
+TEST_F(Standstill, OneUsersOpenVersionsLeaveAnotherAShareOfTheLimit) {
+  for (PartyId party = 1; party <= limits::open_versions + 2; ++party) {
+    Report writer = writer_of(party, 1);
+    writer.run = fmt::format("run-{}", party);
+    writer.user = party <= limits::open_versions + 1 ? "ada" : "bob";
+    report(0, writer);
+    if (party >= limits::open_versions) settle();
+  }
+  EXPECT_THAT(ending(limits::open_versions + 1).message, HasSubstr("which is the limit"));
+  EXPECT_TRUE(open(limits::open_versions + 2));
+}
+
 TEST_F(Standstill, WhatTheSmallestNodeCannotTakeIsRefused) {
   facts[2].capacity_bytes = facts[3].capacity_bytes = 100 * MiB;
   live(500ms);
