@@ -309,6 +309,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Recovery, backups and the catalog
 
+- [A recovery forgot what it could not keep](recovery-forgets-what-it-cannot-keep.md)
+- [An open reader spliced a restored backup to the log that it had read](archive-reader-misses-a-restored-backup.md)
 - [A recovery let a batch job save that had been shut out](recovery-lets-an-ousted-batch-job-save.md)
 - [A backup passed its check without a version that a purge had taken](backup-passes-with-a-lost-version.md)
 - [An issued credential could not `recover`, and was not told why](administrator-cannot-recover.md)
@@ -511,6 +513,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Upgrades
 
+- [A copy that 0.5.0's `rewind` made did not stand for its original](old-rewind-copy-falls-to-its-original.md)
 - [Release 0.5.0 recovered from an archive of 0.6.0](old-release-recovers-an-upgraded-archive.md)
 - [Release 0.3.0 served the folders of an upgraded cluster](old-release-runs-on-upgraded-folders.md)
 - [The first start after an upgrade took a bare mount point for a lost disk](upgrade-before-the-mount.md)

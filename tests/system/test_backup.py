@@ -1,10 +1,12 @@
 """The steps of docs/admin/backup.md, and what becomes of copies that were made otherwise."""
 
+import contextlib
 import shutil
 import subprocess
 from pathlib import Path
 
 import pytest
+from faults.client import Client
 from faults.cluster import BIN, ROOT, Cluster, wait_for
 from support import REFUSED, KiB, MiB, Start, block, check, content, info, largest, put, put_cold, wait_state
 
@@ -198,6 +200,24 @@ def test_the_check_fails_for_a_version_that_is_known_to_be_lost(cluster: Cluster
         cp(archive, copy)
     for where in (), ("--archive", copy):
         assert "version 1 of" in cluster.run("verify", *where, code=1).err
+
+
+def test_an_open_reader_does_not_splice_a_backup_to_what_it_has_read(cluster: Cluster, archive: Path,
+                                                                     copy: Path) -> None:
+    back_up(cluster, archive, copy)
+    for version in (1, 2, 3):
+        put_cold(cluster, "s", version, KiB)
+    with contextlib.closing(Client(cluster.dir / "client.toml", archive=cluster.dir / "cluster.toml")) as reader:
+        assert reader.call("open", run="s", version=3).ok
+        cluster.wipe(*NODES)
+        shutil.rmtree(archive)
+        copy.rename(archive)
+        assert reader.call("open", run="t", version=1).error == "lost"
+        cluster.up(code=None)
+        cluster.run("recover", "--yes")
+        for version in range(1, 8):
+            put_cold(cluster, "t", version, KiB)
+        assert "open it again" in reader.call("open", run="t", version=1).message
 
 
 @pytest.mark.parametrize("count", [4, 6])

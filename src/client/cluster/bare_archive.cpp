@@ -1,6 +1,6 @@
 #include "client/cluster/bare_archive.hpp"
 
-#include "archive/log.hpp"
+#include "archive/incarnations.hpp"
 #include "archive/reading.hpp"
 #include "client/cluster/archived_frames.hpp"
 #include "client/cluster/record_copies.hpp"
@@ -10,6 +10,16 @@ namespace {
 
 // A reader that has been idle may be waiting for an entry that a purge has since taken.
 constexpr Millis longest_unproved = 10s;
+
+/// A purge takes entries too, but leaves a later one, or a head that is as late.
+bool log_goes_on_from(archive::Archive& archive, const archive::NumberedEntry& last,
+                      const archive::Patience& patience) {
+  auto there = attempt([&] { return archive::read_log(archive, last.position, patience); });
+  if (there.code() != Errc::corrupt && there.value()) return there.value() == last.entry;
+  const archive::Incarnations listed = archive::list_incarnations(archive, patience);
+  const auto latest = archive::latest_entry(archive, listed, 0, 0, patience);
+  return latest && latest->position >= last.position;
+}
 
 }  // namespace
 
@@ -43,14 +53,18 @@ void BareArchive::catch_up(bool prove_end, const archive::Patience& patience) {
   std::unique_lock lock(mutex_);
   std::uint64_t position = remains_.log_position;
   prove_end |= Clock::now() - proved_end_ >= longest_unproved;
+  const auto last = last_taken_;
   lock.unlock();
   // One request shows that nothing is new, unless an entry has gone missing. That takes several to rule out.
   if (position > 0 && !prove_end && !archive::read_log(*archive_, position, patience)) return;
+  if (last && !log_goes_on_from(*archive_, *last, patience))
+    fail(Errc::lost, "{} has gone back to an older state since it was opened; open it again", url_);
 
   const auto take = [&](const archive::LogEntry& entry) {
     const std::lock_guard taking(mutex_);
     if (position++ != remains_.log_position) return;
     remains_.take(entry.incarnation, entry.payload);
+    last_taken_ = std::make_shared<archive::NumberedEntry>(archive::NumberedEntry{position - 1, entry});
     catalog_.reset();
   };
   const auto skip = [&](std::uint64_t next) {

@@ -3,7 +3,7 @@
 
 #include <future>
 
-#include "archive/archive.hpp"
+#include "archive/log.hpp"
 #include "base/threads.hpp"
 #include "commit/ledger/archived_catalog.hpp"
 
@@ -41,6 +41,7 @@ class BareArchive {
 
   std::mutex mutex_;
   commit::Remains remains_;
+  std::shared_ptr<const archive::NumberedEntry> last_taken_;
   Instant proved_end_;
   std::optional<std::uint64_t> looked_for_;         ///< Where the gap ended then, or 0 if there was none.
   std::optional<commit::ArchivedCatalog> catalog_;  ///< Empty while it is behind the remains.

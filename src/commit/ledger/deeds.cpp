@@ -85,4 +85,11 @@ std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& n
   return deeds;
 }
 
+bool is_noted_as_lost(const Ledger::Run& run, VersionId version, const std::string& job) {
+  return std::ranges::any_of(run.deeds, [&](const auto& numbered) {
+    const Deed& deed = numbered.second;
+    return deed.action == lost_action && deed.version == version && deed.by.job == job;
+  });
+}
+
 }  // namespace cairn::commit

@@ -19,4 +19,8 @@ std::vector<Deed> deeds_of(const Ledger& ledger, const std::string& run);
 /// it, and all that have read its restart point.
 std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& run);
 
+/// For a commit of which a recovery has only heard.
+constexpr std::string_view lost_action = "lost";
+bool is_noted_as_lost(const Ledger::Run& run, VersionId version, const std::string& job);
+
 }  // namespace cairn::commit

@@ -76,8 +76,16 @@ const Record* committed_as(const Ledger& ledger, const Ledger::Run& run, Version
 
 const Record& original_of(const Ledger& ledger, const Record& version) {
   const Record* original = &version;
-  while (const Record* base = original->copy && original->base ? ledger.find(original->base->txn) : nullptr)
+  while (const Record* base = original->inherits() ? ledger.find(original->base.value().txn) : nullptr) {
+    // Up to release 0.5.0 a copy was not marked, but it has its base's step and bytes, and none of its own.
+    const Totals& own = original->totals;
+    const bool is_old_copy = !original->borrowed && own.footprint > 0 &&
+                             own.footprint == own.index_footprint &&
+                             std::tie(original->step, own.bytes, own.blocks) ==
+                                 std::tie(base->step, base->totals.bytes, base->totals.blocks);
+    if (!original->copy && !is_old_copy) break;
     original = base;
+  }
   return *original;
 }
 

@@ -102,6 +102,21 @@ class Lines : public testing::Test, public Rig {
   PartyId parties_ = 0;
 };
 
+TEST(Line, KnowsACopyThatAnEarlierReleaseMade) {
+  Ledger ledger({});
+  const auto add = [&](VersionId id, std::int64_t step, std::uint64_t footprint) {
+    Record record{.txn = TxnId{id}, .run = "run", .version = id, .state = State::persisted, .order = id, .step = step};
+    record.totals = {.bytes = 1000, .footprint = footprint, .blocks = 1, .index_footprint = 100};
+    if (id > 1) record.base = Base{.version = id - 1, .txn = TxnId{id - 1}};
+    ledger.save(record);
+    return original_of(ledger, ledger.at(record.txn)).version;
+  };
+  EXPECT_EQ(add(1, 10, 2000), 1);
+  EXPECT_EQ(add(2, 10, 100), 1);
+  EXPECT_EQ(add(3, 10, 2000), 3);
+  EXPECT_EQ(add(4, 20, 100), 4);
+}
+
 TEST_F(Lines, ABranchContinuesWhatItsJobRestoredLast) {
   restore(3);
   restore(1);

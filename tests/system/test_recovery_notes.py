@@ -1,0 +1,39 @@
+"""What a recovery says of the commits and orders that it cannot keep."""
+
+from pathlib import Path
+
+from faults.cluster import wait_for
+from support import NOT_FOUND, UNAVAILABLE, KiB, MiB, Start, put
+
+NODES = range(5)
+
+
+def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start) -> None:
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB")
+    cluster.set_archive("rate=30000")
+    put(cluster, "r", 1, 16 * MiB, "--job", "the-writer")
+    wait_for("the archive to hear of it", lambda: any(
+        b"the-writer" in file.read_bytes() for file in cluster.bucket.glob("incarnations/*") if file.is_file()))
+    cluster.wipe(*NODES)
+    cluster.set_archive("rate=0")
+    cluster.up(code=None)
+    assert "version 1 of" in cluster.run("recover", "--yes").err
+    assert "had committed" in cluster.run("outcome", "r", 1, "--job", "the-writer", code=1).err
+    cluster.run("outcome", "r", 2, "--job", "the-writer", code=NOT_FOUND)
+    put(cluster, "r", 1, KiB, "--job", "another")
+    cluster.run("outcome", "r", 1, "--job", "another")
+
+
+def test_a_deletion_that_is_undone_is_named(start: Start, tmp_path: Path) -> None:
+    archive = tmp_path / "archive"
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", archive)
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    archive.rename(tmp_path / "away")
+    wait_for("the order", lambda: "is deleted" in cluster.run(
+        "rm", "r", "--all", "--yes", "--timeout", "3s", code=UNAVAILABLE).err)
+    cluster.kill(*NODES)
+    cluster.wipe(0, 1, 2)
+    (tmp_path / "away").rename(archive)
+    cluster.up(code=None)
+    assert 'undone, and has ended any rule, for the runs "r"' in cluster.run("recover", "--yes").err
