@@ -13,7 +13,7 @@ def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start) -> None:
     cluster.set_archive("rate=30000")
     put(cluster, "r", 1, 16 * MiB, "--job", "the-writer")
     wait_for("the archive to hear of it", lambda: any(
-        b"the-writer" in file.read_bytes() for file in cluster.bucket.glob("incarnations/*") if file.is_file()))
+        b"the-writer" in file.read_bytes() for file in cluster.dir.glob("archive/**/*.bulletin")))
     cluster.wipe(*NODES)
     cluster.set_archive("rate=0")
     cluster.up(code=None)

@@ -105,7 +105,8 @@ class Lines : public testing::Test, public Rig {
 TEST(Line, KnowsACopyThatAnEarlierReleaseMade) {
   Ledger ledger({});
   const auto add = [&](VersionId id, std::int64_t step, std::uint64_t footprint) {
-    Record record{.txn = TxnId{id}, .run = "run", .version = id, .state = State::persisted, .order = id, .step = step};
+    Record record{
+        .txn = TxnId{id}, .run = "run", .version = id, .state = State::persisted, .order = id, .step = step};
     record.totals = {.bytes = 1000, .footprint = footprint, .blocks = 1, .index_footprint = 100};
     if (id > 1) record.base = Base{.version = id - 1, .txn = TxnId{id - 1}};
     ledger.save(record);
