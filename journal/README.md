@@ -100,6 +100,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 
 - [network](network.md): Page faults cost a receiver more than the copy, and pulses tell a busy peer from a dead one.
 - [link-scheduling](link-scheduling.md): Each node says who may use its link.
+- [failing-work](failing-work.md): Work that fails holds no place, and its tries take turns.
 - [fairness](fairness.md): After a wasted turn, all who wait must show a sign of life.
 - [window-distance](window-distance.md): False samples of an empty link had made windows far too large.
 - [crowded-links](crowded-links.md): A restart's tail came from windows that had shrunk on busy nodes.

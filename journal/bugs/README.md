@@ -306,6 +306,17 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Wrong bytes in a base left its heir listed as whole](verified-damage-misses-the-heirs.md)
 - [`wait` returned while only staged copies held a version](wait-passes-a-staged-only-copy.md)
 - [Eviction dropped what an unpersisted heir borrowed from a purged base](waiting-heir-loses-its-base.md)
+- [An old read-back let the last good copy go](stale-read-back-clears-an-eviction.md)
+- [`persist` said True although its own check had failed](persist-passes-over-a-failed-check.md)
+- [A staged heir that needs part of a lost pack was never safe again](staged-heir-cannot-drain-again.md)
+- [A cluster was healthy while the archive gave its log but no pack](healthy-while-no-pack-answers.md)
+- [Enough failing mends or drains stopped all others](failing-work-keeps-its-place.md)
+- [One object that answered 500, or hung, stopped a run or all of them](one-bad-object-stops-the-drain.md)
+- [A version that lacked a dead node and two disks was never passed](dead-node-and-lost-disks-stop-the-drain.md)
+- [One user's 600 runs hid another user's version from the drain](many-runs-hide-a-users-drain.md)
+- [Shards of versions in cold storage were never evicted](cold-version-is-never-evicted.md)
+- [`persist` confirmed a version that a restored backup's log lacked](persist-confirms-what-an-older-archive-lacks.md)
+- [The mark of an unpersisted version gave no warning in an outage](mark-of-an-unpersisted-version-is-silent.md)
 
 ## Recovery, backups and the catalog
 

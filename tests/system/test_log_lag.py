@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, wait_for
-from support import FULL, REFUSED, UNAVAILABLE, KiB, Start, drain_held, info, put, start_put
+from support import FULL, REFUSED, UNAVAILABLE, KiB, Start, copy_in_use, drain_held, info, put, start_put
 
 NODES = range(4)
 WARNING = "would be lost with the buffer"
@@ -49,6 +49,30 @@ def test_changes_that_the_archive_lacks_are_not_silent_and_their_loss_deletes_no
     persist(cluster, 4, 5, 6, 7)
     wait_for("the rule", lambda: 4 not in kept(cluster))
     assert kept(cluster) == [1, 2, 3, 5, 6, 7]
+
+
+def test_nor_is_the_mark_of_an_unpersisted_version(cluster: Cluster) -> None:
+    persist(cluster, 1)
+    with drain_held(cluster):
+        put(cluster, "r", 2, KiB)
+        assert WARNING in cluster.run("mark", "r", 2, "unfit").err
+
+
+def test_nothing_is_confirmed_that_a_backups_log_lacks(cluster: Cluster, archive: Path,
+                                                       tmp_path: Path) -> None:
+    persist(cluster, 1)
+    with cluster.paused(*NODES):
+        copy_in_use(archive, tmp_path / "backup")
+    persist(cluster, 2)
+    cluster.run("mark", "r", 2, "pinned")
+    cluster.run("persist", "r", 2)
+    with cluster.paused(*NODES):
+        for folder in "log", "incarnations":
+            shutil.rmtree(archive / folder)
+            (tmp_path / "backup" / folder).rename(archive / folder)
+    cluster.run("persist", "r", 2, "--timeout", "1s", code=UNAVAILABLE)
+    cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
+    assert WARNING in cluster.run("mark", "r", 2, "pinned").err
 
 
 def test_a_save_waits_for_the_quota_that_its_rule_frees_once_the_drain_goes_on(cluster: Cluster) -> None:

@@ -167,6 +167,18 @@ def test_persist_does_not_go_by_the_check_of_an_earlier_call(cluster: Cluster) -
     check_alone(cluster, 1, MiB)
 
 
+def test_persist_takes_no_earlier_success_for_a_check_that_fails(cluster: Cluster, tmp_path: Path) -> None:
+    put_persisted(cluster, 1)
+    with job_of(cluster, "r", 1) as job:
+        cluster.set_archive("latency_ms=4000")
+        assert succeed(job.step("is-persisted", version=1)) == [False]
+        cluster.set_archive("latency_ms=0")
+        cluster.run("persist", "r", 1)  # Its check comes after that one.
+        for folder in (cluster.dir / "archive/cairn").iterdir():
+            folder.rename(tmp_path / folder.name)
+        assert succeed(job.step("is-persisted", version=1)) == [False]
+
+
 def test_evict_looks_before_it_drops_the_last_copy(either: Cluster) -> None:
     put_persisted(either, 1)
     delete(packs(either, "0-*"))
@@ -255,6 +267,22 @@ def test_an_index_in_cold_storage_clears_nothing(cluster: Cluster) -> None:
     assert same
 
 
+@pytest.mark.parametrize("purged", [False, True])
+def test_a_versions_own_cold_index_clears_it_if_its_packs_add_up(cluster: Cluster, purged: bool) -> None:
+    put_persisted(cluster, 1, 16 * MiB)
+    away = (cluster.coordinator() + 1) % len(NODES)
+    cluster.kill(away)
+    cluster.run("evict", "r", 1)
+    os.utime(packs(cluster, "index-*")[0], (0, 0))
+    cluster.set_archive("cold_storage=1")
+    if purged:
+        delete(packs(cluster, "0-*"))
+    cluster.up()
+    left = shard_files(cluster, away)
+    put(cluster, "other", 1, 54 * MiB, "--when-full", "refuse", code=None)
+    assert left and all(file.exists() for file in left) == purged
+
+
 def test_looks_at_a_slow_archive_run_side_by_side(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "256MiB")
     for version in range(1, 31):
@@ -298,6 +326,34 @@ def test_a_staged_copy_is_drained_again_unasked(cluster: Cluster) -> None:
     wait_for("the packs to return", lambda: packs(cluster) == before)
     cluster.run("persist", "r", 1)
     check_alone(cluster, 1, MiB)
+
+
+@pytest.mark.parametrize("borrowed,purged", [("a", "*"), ("b", "*"), ("b", "0-*")])
+def test_so_is_a_staged_heir_that_needs_only_some_of_a_lost_pack(start: Start, borrowed: str,
+                                                                 purged: str) -> None:
+    cluster = start("--nodes", 4, "--capacity", "256MiB")
+    data = {key: content(key, 1, 24 * MiB) for key in "ab"}
+    cluster.run("put", "r", 1, *(block(cluster, key, data[key]) for key in data))
+    cluster.run("persist", "r", 1)
+    sizes = {pack: pack.stat().st_size for pack in packs(cluster, purged)}
+    cluster.run("put", "r", 2, block(cluster, "ab".replace(borrowed, ""), b"new"), "--base", 1)
+    cluster.run("persist", "r", 2)
+    for order, version in ("evict", 1), ("evict", 2), ("stage", 2):
+        cluster.run(order, "r", version)
+    delete(list(sizes))
+    cluster.run("persist", "r", 2)
+    # A part under the pack's name would keep `rsync -u` from putting the whole back.
+    assert all(pack.stat().st_size == size for pack, size in sizes.items() if pack.exists())
+    loose = packs(cluster, "*.at-*")
+    stray = loose[0].with_name("stray")
+    stray.touch()
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the search for strays", lambda: not stray.exists())
+    same = cluster.run("get", "r", 2, borrowed, *alone(cluster)).out == data[borrowed]
+    assert same
+    put_persisted(cluster, 3)
+    cluster.run("prune", "r", "--keep-last", 1)
+    wait_for("the loose segments to go", lambda: not any(file.exists() for file in loose))
 
 
 @pytest.mark.parametrize("upset", ["none", "failover", "restart"])
@@ -410,8 +466,10 @@ def test_a_version_with_a_loss_is_looked_at_for_more(cluster: Cluster) -> None:
     own = [pack for pack in packs(cluster) if pack not in lent]
     cluster.run("evict", "r", 1)
     cluster.run("stage", "r", 2)
-    delete(lent)
-    assert "only the buffer has" in cluster.run("persist", "r", 2, code=1).err
+    shutil.rmtree(lent[0].parent)
+    lent[0].parent.touch()  # So that the loss lasts.
+    cluster.run("persist", "r", 2, "--timeout", "200ms", code=UNAVAILABLE)
+    wait_state(cluster, "r", 2, "committed")
     delete(own)
     push_out(cluster)
     check(cluster, "r", 2, 4 * MiB)
@@ -432,19 +490,17 @@ def test_an_heir_of_a_loss_is_never_persisted_and_holds_up_nothing(cluster: Clus
     cluster.wait_healthy()
 
 
-def test_what_cannot_drain_again_stays_until_a_later_version_is_persisted(cluster: Cluster) -> None:
+def test_the_end_of_a_lost_pack_is_drained_again_before_it_is_evicted(cluster: Cluster) -> None:
     lent = put_base(cluster)
     put(cluster, "r", 2, MiB, "--base", 1)
     cluster.run("persist", "r", 2)
     cluster.run("evict", "r", 1)
     cluster.run("stage", "r", 2)
     delete(lent)  # The buffer has only the end of the pack.
-    assert "only the buffer has" in cluster.run("persist", "r", 2, code=1).err
-    cluster.run("evict", "r", 1, code=REFUSED)
     push_out(cluster)
-    same = cluster.run("get", "r", 2, "fixed").out == FIXED
+    cluster.run("persist", "r", 2)
+    same = cluster.run("get", "r", 2, "fixed", *alone(cluster)).out == FIXED
     assert same
-    put_persisted(cluster, 3)
     wait_for("nothing to be kept",
              lambda: not any(node["unpersisted_bytes"] for node in cluster.status()["nodes"]))
 

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (UNAVAILABLE, MiB, Start, block, check, content, info, keep_unpersisted, members, put,
-                     stopped, wait_state, whole_status)
+from support import (UNAVAILABLE, MiB, Start, block, check, content, info, keep_unpersisted, largest, members,
+                     put, shard_files, stopped, wait_state, whole_status)
 
 NODES = range(9)
 SIZE = 8 * MiB  # It has a shard on every node.
@@ -64,6 +64,22 @@ def test_more_unreadable_versions_than_drain_at_once_are_passed(start: Start) ->
     put(cluster, "r", 6, SIZE)
     cluster.set_archive("clear=1")
     cluster.run("persist", "r", 6)
+
+
+def test_so_is_one_that_lacks_a_dead_node_and_two_disks(start: Start) -> None:
+    cluster = start("--nodes", len(NODES), "--capacity", "512MiB")
+    dead, *emptied = [node for node in NODES if node not in members(cluster)][:3]
+    cluster.set_archive("outage=1")
+    put(cluster, "r", 1, SIZE)
+    cluster.kill(dead, *emptied)
+    for node in emptied:
+        largest(shard_files(cluster, node)).unlink()
+        cluster.start_node(node)
+    cluster.wait_status("their return", lambda now: all(
+        now["nodes"][node]["serving"] and f"node {node} is not" not in str(now["problems"]) for node in emptied))
+    cluster.set_archive("clear=1")
+    put(cluster, "r", 2, SIZE)
+    cluster.run("persist", "r", 2)
 
 
 def test_failing_uploads_let_none_pass_though_nodes_are_down(start: Start, tmp_path: Path) -> None:

@@ -21,7 +21,7 @@ SIZE = 6 * MiB
 
 
 class Relay:
-    """A way to the object service that can go silent, delay or deny reads, or hang listings."""
+    """A way to the object service that can go silent, delay, deny or fail requests, or hang listings."""
 
     def __init__(self, cluster: Cluster, listener: socket.socket):
         self.cluster = cluster
@@ -29,6 +29,9 @@ class Relay:
         self.flowing = threading.Event()
         self.flowing.set()
         self.denied = b""
+        self.bad: set[bytes] = set()  # Objects that fail until they are written again.
+        self.bad_methods = {b"HEAD", b"GET"}
+        self.bad_answer = b"500 Error", b"InternalError"
         self.latency = 0.0
         self.hung_listings: list[bytes] | None = None
         usual = (cluster.dir / "cluster.toml").read_text()
@@ -43,6 +46,9 @@ class Relay:
             self.cluster.start_node(node, config=self.config)
         self.cluster.wait_healthy()
 
+    def spoil(self, *files: Path) -> None:
+        self.bad |= {bytes(file.relative_to(self.cluster.dir / "archive/cairn")) for file in files}
+
     def accept(self) -> None:
         with contextlib.suppress(OSError):
             while True:
@@ -53,6 +59,14 @@ class Relay:
         with contextlib.suppress(OSError), near, socket.create_connection(address) as far:
             while data := (side := select.select([near, far], [], [])[0][0]).recv(MiB):
                 self.flowing.wait()
+                if side is near and (asked := re.match(rb"(HEAD|GET|PUT) /cairn/([^ ?]+)", data)):
+                    if asked[1] in self.bad_methods and asked[2] in self.bad:
+                        status, code = self.bad_answer
+                        body = b"<Error><Code>%s</Code></Error>" % code if asked[1] != b"HEAD" else b""
+                        near.sendall(b"HTTP/1.1 %s\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
+                        return
+                    if asked[1] == b"PUT":
+                        self.bad.discard(asked[2])
                 if side is near and data.startswith((b"HEAD ", b"GET ")):
                     if self.denied and self.denied in data.split(b"\r\n")[0]:
                         near.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")

@@ -29,6 +29,10 @@ std::string object_name(const format::PackId& pack) {
                      format::ordinal_of(pack));
 }
 
+std::string loose_name(const format::SegmentId& segment) {
+  return fmt::format("{}.at-{}", object_name(segment.pack), segment.offset);
+}
+
 Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience) {
   const Buffer bytes = Buffer::allocate(range.length);
   download(archive, {range}, [&](const auto&) { return bytes.span(); }, [](const auto&) {}, patience);
@@ -42,16 +46,27 @@ void download(archive::Archive& archive, const std::vector<format::FrameRef>& ra
   const std::string name = object_name(ranges.front().segment.id.pack);
   std::vector<archive::Range> parts;
   parts.reserve(ranges.size());
+  std::size_t done = 0;
   for (const format::FrameRef& range : ranges) {
     const auto filled = [&] {
       format::check_frames(memory(range), range.segment.id, range.offset);
       checked(range);
+      ++done;
     };
     parts.push_back(
         {range.segment.id.offset + range.offset, range.length, [&] { return memory(range); }, filled});
   }
-  if (!archive.read_ranges(name, parts, patience))
-    fail(Errc::not_found, "the archive has no object {}", name);
+  const auto packed = attempt([&] {
+    if (!archive.read_ranges(name, parts, patience))
+      fail(Errc::not_found, "the archive has no object {}", name);
+  });
+  if (!packed.ok() && packed.code() != Errc::not_found && packed.code() != Errc::corrupt)
+    raise(packed.failure());
+  for (std::size_t next = done; !packed.ok() && next < ranges.size(); ++next) {
+    parts[next].offset = ranges[next].offset;
+    if (!archive.read_range(loose_name(ranges[next].segment.id), parts[next], patience))
+      raise(packed.failure());
+  }
 }
 
 }  // namespace cairn::client

@@ -15,6 +15,10 @@ std::string folder_name(TxnId txn);
 std::vector<TxnId> list_pack_folders(archive::Archive& archive, const archive::Patience& patience);
 /// The name of a pack's object in the archive.
 std::string object_name(const format::PackId& pack);
+/// The name of a loose segment: one that an heir needs, and that was stored by itself when its pack was lost.
+std::string loose_name(const format::SegmentId& segment);
+/// For either kind of name, the pack's.
+inline std::string pack_name_in(const std::string& name) { return name.substr(0, name.find(".at-")); }
 
 /// Whole frames that have passed their checksums. Throws NotFound or Corrupt if the archive lacks them.
 Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience);

@@ -62,7 +62,9 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
     const std::string name = record_copy_name(txn);
     if (payload.persists(fresh[item])) return archive.put(name, {bytes}, patience);
     // Marks and prunes must go on in an archive that is full, so they take no more room there.
-    if (!archive.size_of(name, patience)) return;
+    // One that cannot be looked at may be on a bad disk, which a new upload avoids.
+    if (auto size = attempt([&] { return archive.size_of(name, patience); }); size.ok() && !size.value())
+      return;
     if (const auto rewritten = attempt([&] { archive.put(name, {bytes}, patience); }); !rewritten.ok()) {
       const std::lock_guard lock(mutex);
       unwritten = rewritten.failure();

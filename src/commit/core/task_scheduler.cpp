@@ -16,6 +16,10 @@ constexpr std::uint64_t least_round_bytes = 20 * MiB;
 constexpr std::uint64_t most_rounds = 8;
 constexpr std::uint32_t most_pieces_of_a_share = 16;
 constexpr std::uint32_t failures_before_last_resort = 3;
+// Of the works of one kind that fail, about so many are tried at a time.
+constexpr long most_retried = 16;
+// A try that was longer did more than fail.
+constexpr Millis longest_failure = 30s;
 
 std::size_t stretches_for(std::uint64_t segments, std::size_t nodes) {
   return nodes * std::min(divide_up(segments, nodes * least_stretch_segments), most_stretches_per_node);
@@ -132,38 +136,60 @@ void Spread::split(Lane& lane) {
     lanes_.push_back({.portion = lane.portion, .piece = piece, .pieces = lane.pieces});
 }
 
-void Spread::collect(Lane& lane, Millis now) {
+void Spread::collect(TaskScheduler& board, Lane& lane, Millis now) {
   if (lane.task->recalled()) {
     lane.task.reset();
     return split(lane);
   }
   const TaskResult& result = *lane.task->result();
-  lane.trouble = result.status;
+  if (std::exchange(lane.trouble, result.status).ok()) lane.failing_since = now;
   lane.unread_before = std::exchange(lane.unread_without, result.unread_without) == result.unread_without;
-  lane.retry_at = now + (result.status.code == Errc::lost ? timing::repair_retry : timing::task_retry);
+  lane.ended = now;
   if (result.status.ok()) {
     ++done_;
     holdings_.add(result.holdings);
     findings_.add(result.packs);
     lane.portion.reset();
+    lane.failed_on.reset();
+    lane.failed_elsewhere = false;
+    if (fails() && trouble().ok()) failing_.reset();
+  } else {
+    failing_ = board.failing(lane.task->kind());
+    if (const NodeId node = lane.task->node(); !result.abandoned)
+      lane.failed_elsewhere |= std::exchange(lane.failed_on, node).value_or(node) != node;
   }
   lane.task.reset();
+}
+
+// It never rests for longer than it has been failing, so a passing fault costs no wait behind the hopeless.
+Millis Spread::rest_of(const Lane& lane) const {
+  const Millis least = lane.trouble.code == Errc::lost ? timing::repair_retry : timing::task_retry;
+  const Millis turn = std::clamp(lane.ended - lane.began, timing::task_retry, longest_failure);
+  return least + std::min(lane.ended - lane.failing_since, turn * (failing_.use_count() / most_retried));
 }
 
 bool Spread::advance(TaskScheduler& board, Millis now, Millis rest) {
   // NOLINTNEXTLINE(modernize-loop-convert): a split adds lanes.
   for (std::size_t number = 0; number < lanes_.size(); ++number) {
     Lane& lane = lanes_[number];
-    if (lane.task && lane.task->result()) collect(lane, now);
+    if (lane.task && lane.task->result()) collect(board, lane, now);
+    if (lane.task && patience_ && now - lane.began > *patience_ * (std::int64_t{1} << lane.moves)) {
+      board.pass_over(lane.task->node());
+      lane.task.reset();
+      lane.node.reset();
+      ++lane.moves;
+    }
     if (!lane.portion && !all_started()) lane.portion = dealt_++;
     const bool first_try = lane.trouble.ok();
-    if (!lane.portion || lane.task || (!first_try && now < lane.retry_at + rest)) continue;
+    if (!lane.portion || lane.task || (!first_try && now < lane.ended + rest_of(lane) + rest)) continue;
     Task task = make_(portion(*lane.portion));
     if (auto* share = std::get_if<DrainTask>(&task)) {
       lane.drains = true;
       share->piece = lane.piece;
       share->pieces = lane.pieces;
     }
+    if (lane.failed_on) board.pass_over(*lane.failed_on);
+    lane.began = now;
     lane.task = board.start(std::move(task), first_try ? lane.node : std::nullopt);
     if (lane.task && !lane.node) lane.node = lane.task->node();
   }

@@ -24,6 +24,7 @@ class TaskScheduler {
     /// Unavailable if its node went out of touch.
     const std::optional<TaskResult>& result() const { return board_.tasks_.at(id_).result; }
     NodeId node() const { return board_.tasks_.at(id_).node; }
+    std::size_t kind() const { return board_.tasks_.at(id_).kind; }
     /// Whether it has failed only because its node turned slow.
     bool recalled() const { return board_.tasks_.at(id_).recalled; }
     /// Lets a held task go on.
@@ -40,6 +41,15 @@ class TaskScheduler {
   /// Runs it on `preferred` if that is up, or else on each node in turn. Null if none is up. It passes over
   /// the nodes that are slow at such work, unless that keeps failing on the others.
   Handle start(Task task, std::optional<NodeId> preferred = {});
+  /// In a fixed turn, a task that has failed on that node could fall to it every time.
+  void pass_over(NodeId node) {
+    if ((last_node_ + 1) % roster_.size() == node) last_node_ = node;
+  }
+  /// Each work of that kind holds a copy while it fails, so that `use_count` tells how many do.
+  using Failing = std::shared_ptr<std::monostate>;
+  Failing failing(std::size_t kind) {
+    return failing_.try_emplace(kind, std::make_shared<std::monostate>()).first->second;
+  }
   void finish(NodeId node, TaskId id, TaskResult result);
   void fail_all_on(NodeId node);
   /// Fails the tasks whose nodes have turned slow, as if those had gone out of touch.
@@ -62,6 +72,7 @@ class TaskScheduler {
   TaskId last_id_ = 0;
   NodeId last_node_ = 0;
   std::array<std::uint32_t, std::variant_size_v<Task>> failures_in_a_row_{};
+  std::map<std::size_t, Failing> failing_;
   MapStamp recalled_by_;
 };
 
@@ -70,6 +81,9 @@ class TaskScheduler {
 ///
 /// A small version has one portion for each node that works on it. A large one has many stretches for each,
 /// and a node gets another whenever it ends one. So a failure costs one stretch, and all share a dead node's.
+///
+/// Work that fails gives up its place in any bounded set, however much of it there is. It is the tries that
+/// are bounded: all such work of one kind takes turns. See journal/failing-work.md.
 class Spread {
  public:
   using MakeTask = std::function<Task(const Portion&)>;
@@ -87,10 +101,9 @@ class Spread {
   /// all have succeeded.
   bool advance(TaskScheduler& board, Millis now, Millis rest = 0ms);
   void release();
-  /// Has the portions that are running begin again, on the next nodes in turn.
-  void move_on() {
-    for (Lane& lane : lanes_) lane.task.reset(), lane.node.reset();
-  }
+  /// A try that hangs never fails. One that lasts longer than this begins again on the next node, which gets
+  /// twice as long.
+  void move_on_after(Millis patience) { patience_ = patience; }
   bool any_done() const { return done_ > 0; }
   /// How many portions can run at once.
   std::size_t lanes() const { return lanes_.size(); }
@@ -99,7 +112,10 @@ class Spread {
   bool mostly_done() const { return (portions_ + more_pieces_ - done_) * std::size_t{4} <= lanes_.size(); }
   /// The latest failure of a portion that has not succeeded since; Lost before any other.
   Status trouble() const;
-  /// Whether that is the latest failure of any such portion.
+  bool fails() const { return failing_ != nullptr; }
+  /// Whether a portion has failed on two nodes in a row, so that neither is to blame.
+  bool keeps_failing() const { return std::ranges::any_of(lanes_, &Lane::failed_elsewhere); }
+  /// Whether that is the latest failure of a portion that has not succeeded since.
   bool has_failed_with(Errc code) const {
     return std::ranges::any_of(lanes_, [code](const Lane& lane) { return lane.trouble.code == code; });
   }
@@ -121,14 +137,20 @@ class Spread {
     Status trouble;
     std::vector<NodeId> unread_without;  ///< Of the last result.
     bool unread_before = false;          ///< The one before it had the same.
-    Millis retry_at{0};
+    Millis began{0};                     ///< The last try.
+    Millis ended{0};
+    Millis failing_since{0};
+    std::optional<NodeId> failed_on;
+    bool failed_elsewhere = false;
+    unsigned moves = 0;
     bool drains = false;
     std::uint32_t piece = 0;
     std::uint32_t pieces = 1;
   };
 
   Portion portion(std::uint32_t number) const;
-  void collect(Lane& lane, Millis now);
+  void collect(TaskScheduler& board, Lane& lane, Millis now);
+  Millis rest_of(const Lane& lane) const;
   /// Cuts its share into pieces, so that no node has to send two shares.
   void split(Lane& lane);
 
@@ -140,6 +162,8 @@ class Spread {
   std::uint32_t more_pieces_ = 0;
   std::uint32_t dealt_ = 0;
   std::uint32_t done_ = 0;
+  std::optional<Millis> patience_;
+  TaskScheduler::Failing failing_;
   HoldingSet holdings_;
   PackFindings findings_;
 };

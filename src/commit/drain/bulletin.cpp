@@ -7,6 +7,7 @@ namespace {
 
 constexpr std::size_t most_announced = 32;
 constexpr std::size_t most_runs = 256;  ///< Each has its newest announced besides.
+constexpr std::size_t most_marked = 256;
 
 bool adds_to(const LogPayload& news, const LogPayload& old) {
   const auto is_new = [&](const Record& record) { return std::ranges::count(old.places, record) == 0; };
@@ -24,6 +25,10 @@ LogPayload Bulletin::compose() const {
   for (const auto& [order, txn] :
        ledger.unpersisted() | std::views::reverse | std::views::take(most_announced))
     txns.insert(txn);
+  const auto is_marked = [&](TxnId txn) { return ledger.at(txn).revision > 1; };
+  for (const TxnId txn : ledger.unpersisted() | std::views::reverse | std::views::values |
+                             std::views::filter(is_marked) | std::views::take(most_marked))
+    txns.insert(txn);
   for (const TxnId txn : txns) news.places.emplace_back(ledger.at(txn)).attributes.clear();
   for (const Fence& fence : ledger.unlogged_fences() | std::views::take(most_fences)) {
     news.fences.insert(fence);
@@ -31,6 +36,12 @@ LogPayload Bulletin::compose() const {
     news.ousted[fence.first] = ledger.run(fence.first).record.ousted;
   }
   return news;
+}
+
+std::size_t Bulletin::unwritten_marks(const std::string& run) const {
+  return std::ranges::count_if(compose().places, [&](const Record& record) {
+    return record.run == run && record.revision > 1 && std::ranges::count(written_, record) == 0;
+  });
 }
 
 void Bulletin::advance() {
@@ -41,6 +52,8 @@ void Bulletin::advance() {
       retry_at_ = state_.now + timing::task_retry;
       // It has its own turn, so that it takes no node's from a task that is being retried.
       sender_ = (task_->node() + 1) % state_.roster.size();
+    } else {
+      written_ = sent_.places;
     }
     task_.reset();
   }

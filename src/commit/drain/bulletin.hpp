@@ -14,6 +14,8 @@ class Bulletin {
 
   /// Call it only while the archive is known to be the cluster's, and not ahead of the catalog.
   void advance();
+  /// How many of the run's unpersisted versions have a mark that it has yet to tell of.
+  std::size_t unwritten_marks(const std::string& run) const;
 
  private:
   LogPayload compose() const;
@@ -21,6 +23,7 @@ class Bulletin {
   CoordinatorState& state_;
   std::array<std::uint64_t, 4> looked_at_{};  ///< Counts of the ledger's, of which any news changes one.
   LogPayload sent_;
+  std::vector<Record> written_;  ///< The places of the last that arrived.
   TaskScheduler::Handle task_;
   Millis retry_at_{0};
   NodeId sender_ = state_.settings.self;

@@ -5,7 +5,9 @@
 namespace cairn::commit {
 namespace {
 
-constexpr std::size_t most_giving_way = 64;
+// Their places must fit in an entry, and those of a few entries in a message.
+constexpr std::size_t most_place_bytes = 2 * MiB;
+constexpr std::size_t bare_place_bytes = KiB;
 
 VersionId highest_persisted(const Ledger& ledger, const std::string& run) {
   for (const auto& [version, txn] : ledger.run(run).readable | std::views::reverse) {
@@ -27,10 +29,14 @@ bool is_passed_by(const Record& record, const std::vector<Record>& logged) {
 std::set<TxnId> giving_way(const Ledger& ledger, const std::set<TxnId>& unreadable) {
   std::set<TxnId> txns;
   if (unreadable.empty()) return txns;
+  std::size_t bytes = 0;
   for (const auto& [order, txn] : ledger.unpersisted()) {
-    const std::optional<Base>& base = ledger.at(txn).base;
-    if (unreadable.contains(txn) || (base && txns.contains(base->txn))) txns.insert(txn);
-    if (txns.size() == most_giving_way) break;
+    const Record& record = ledger.at(txn);
+    if (!unreadable.contains(txn) && !(record.base && txns.contains(record.base->txn))) continue;
+    txns.insert(txn);
+    bytes += bare_place_bytes;
+    for (const auto& [name, value] : record.attributes) bytes += name.size() + value.size();
+    if (bytes >= most_place_bytes) break;
   }
   return txns;
 }

@@ -9,9 +9,13 @@
 namespace cairn::commit {
 namespace {
 
-// Of each kind. Those that keep failing give their places to others, up to `most_tried`.
-constexpr std::size_t most_running = 8;
-constexpr std::size_t most_tried = 32;
+// Of each kind. Those that fail do not count, and those that are slow only for the larger bound.
+constexpr std::size_t most_recent = 8;
+constexpr std::size_t most_sound = 32;
+constexpr Millis recent_for = 10s;
+// So many samples that fail are tried until they pass, and twice as many with those of restart points.
+constexpr std::size_t most_failing_samples = 8;
+constexpr Millis failing_sample_rest = 2s;
 
 constexpr Millis usual_rest = 10s;
 constexpr Millis rest_after_loss = 1s;
@@ -30,6 +34,10 @@ constexpr Millis request_life = 1h;
 constexpr Millis kept_period = 1s;
 
 bool is_persisted(const Record& record) { return record.state == State::persisted; }
+
+bool is_restart_point(const Ledger& ledger, const Record& record) {
+  return newest_fit(ledger, ledger.run(record.run), is_persisted) == &record;
+}
 
 std::uint64_t samples_in(const Record& record) { return 1 + packs_of(record) / packs_per_sample; }
 
@@ -59,20 +67,19 @@ void PackAudit::advance() {
   collect();
   check_fallbacks();
   review_losses();
-  for (const TxnId txn : ledger.at_risk()) {
-    if (!has_place(Scope::whole, true)) break;
-    const Record& record = ledger.at(txn);
-    if (is_persisted(record) && record.draining_again() && !running_.contains(txn)) start_whole(record);
-  }
   for (auto next = wanted_.begin(); next != wanted_.end();) {
     const Record& record = ledger.at(*next++);
-    const auto running = running_.find(record.txn);
     if (!is_persisted(record)) {
       wanted_.erase(record.txn);
-    } else if (has_place(Scope::whole, record.loss.has_value()) &&
-               (running == running_.end() || running->second.scope == Scope::sample)) {
+    } else if (has_place(Scope::whole, record.loss.has_value()) && is_idle(record.txn)) {
       start_whole(record);
     }
+  }
+  // The newest are the likeliest to be in the buffer.
+  for (const TxnId txn : ledger.at_risk() | std::views::reverse) {
+    if (!has_place(Scope::whole, true)) break;
+    const Record& record = ledger.at(txn);
+    if (is_persisted(record) && record.draining_again() && is_idle(txn)) start_whole(record);
   }
   start_samples();
 }
@@ -146,16 +153,20 @@ std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
 
 void PackAudit::describe(Health& health) const {
   describe_archive_losses(state_.ledger, health);
-  for (const auto& [txn, trouble] : unsampled_) {
-    if (trouble.code == Errc::unavailable) continue;
-    health.problems.push_back(
-        fmt::format("the archive does not show {}: {}", name_of(state_.ledger.at(txn)), trouble.message));
-  }
-  for (const auto& [txn, check] : running_) {
-    if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
-      health.problems.push_back(fmt::format(
-          "{} cannot be {} yet, and is being retried; its last failure: {}", name_of(state_.ledger.at(txn)),
-          check.mends ? "drained again" : "checked for what it borrows", trouble.message));
+  std::size_t named = 0;
+  for (const auto& [txn, check] : running_ | std::views::reverse) {
+    if (!check.spread.fails()) continue;
+    const Record& record = state_.ledger.at(txn);
+    const Status trouble = check.spread.trouble();
+    if (check.scope == Scope::sample) {
+      if (trouble.code == Errc::unavailable && !check.spread.keeps_failing()) continue;
+      health.problems.push_back(
+          fmt::format("the archive does not show {}: {}", name_of(record), trouble.message));
+      health.archive_fails |= check.spread.keeps_failing() && is_restart_point(state_.ledger, record);
+    } else if (++named <= most_listed) {
+      health.problems.push_back(
+          fmt::format("{} cannot be {} yet, and is being retried; its last failure: {}", name_of(record),
+                      check.mends ? "drained again" : "checked for what it borrows", trouble.message));
     }
   }
 }
@@ -164,15 +175,14 @@ std::ranges::subrange<PackAudit::Requests::iterator> PackAudit::requests_for(Txn
   return {requests_.lower_bound({txn, 0}), requests_.upper_bound({txn, UINT64_MAX})};
 }
 
-bool PackAudit::has_place(Scope scope, bool mends) const {
-  std::size_t tried = 0;
-  std::size_t well = 0;
-  for (const auto& [txn, check] : running_) {
-    if (check.scope != scope || check.mends != mends) continue;
-    ++tried;
-    well += check.spread.trouble().ok() ? 1 : 0;
-  }
-  return well < most_running && tried < most_tried;
+bool PackAudit::has_place(Scope scope, bool mends) {
+  const Places& taken = places_[{scope, mends}];
+  return taken.recent < most_recent && taken.sound < most_sound;
+}
+
+bool PackAudit::is_idle(TxnId txn) const {
+  const auto running = running_.find(txn);
+  return running == running_.end() || running->second.scope == Scope::sample;
 }
 
 void PackAudit::start(const Record& record, CheckTask task) {
@@ -201,7 +211,10 @@ void PackAudit::start(const Record& record, CheckTask task) {
   Spread spread = sample || looks ? Spread(record.root, 0, looks ? lookers : 1, make)
                                   : Spread(record.root, segments, parts, make);
   running_.erase(record.txn);
-  running_.emplace(record.txn, Check{task.scope, task.mends, std::move(spread)})
+  Places& taken = places_[{task.scope, task.mends}];
+  ++taken.sound;
+  ++taken.recent;
+  running_.emplace(record.txn, Check{task.scope, task.mends, std::move(spread), state_.now})
       .first->second.spread.advance(state_.tasks, state_.now);
 }
 
@@ -213,6 +226,7 @@ void PackAudit::start_whole(const Record& record) {
   for (auto& [key, request] : requests_for(record.txn)) {
     task.reads |= request.reads && !request.outcome;
     task.reads_evicted |= request.reads_evicted && !request.outcome;
+    if (!request.outcome) task.confirms_up_to = state_.ledger.cluster().log_position;
     request.started = true;
     request.began = state_.now;
   }
@@ -221,7 +235,9 @@ void PackAudit::start_whole(const Record& record) {
 }
 
 void PackAudit::start_samples() {
-  const auto is_sample = [](const auto& entry) { return entry.second.scope == Scope::sample; };
+  const auto is_sample = [](const auto& entry) {
+    return entry.second.scope == Scope::sample && !entry.second.spread.fails();
+  };
   if (!to_sample_.empty() || std::ranges::any_of(running_, is_sample)) {
     sampled_at_ = state_.now;
   } else if (state_.now - sampled_at_ >=
@@ -283,36 +299,48 @@ void PackAudit::choose_samples() {
     --left;
   }
   if (next == ledger.records().end()) sampled_up_to_ = TxnId::none;
-  std::erase_if(unsampled_, [&](const auto& entry) { return !is_persisted(ledger.at(entry.first)); });
-  for (const auto& [txn, trouble] : unsampled_) choose(&ledger.at(txn));
 }
 
 void PackAudit::collect() {
+  places_.clear();
+  failing_samples_ = 0;
   if (running_.empty()) return;
-  const Millis rest = state_.roster.map().down_nodes().empty() ? 0ms : mend_rest_with_node_down;
+  const Millis mend_rest = state_.roster.map().down_nodes().empty() ? 0ms : mend_rest_with_node_down;
   for (auto entry = running_.begin(); entry != running_.end();) {
     auto& [txn, check] = *entry;
     const Record& record = state_.ledger.at(txn);
+    const bool rests = check.scope == Scope::sample && check.spread.keeps_failing();
+    const Millis rest = check.mends ? mend_rest : rests ? failing_sample_rest : 0ms;
     bool ended = !record.readable();
-    if (!ended && check.spread.advance(state_.tasks, state_.now, check.mends ? rest : 0ms)) {
+    if (!ended && check.spread.advance(state_.tasks, state_.now, rest)) {
       conclude(record, check);
       ended = true;
-    } else if (const Status trouble = check.spread.trouble(); !trouble.ok()) {
-      // A client asks again for as long as it cares, and the samples wait for their next round.
-      if (check.scope == Scope::whole) answer(txn, trouble);
-      if (check.scope == Scope::sample) {
-        unsampled_.erase(txn);
-        if (!archive::in_cold_storage(trouble) && unsampled_.size() < most_running) unsampled_[txn] = trouble;
-      }
-      ended |= check.scope != Scope::borrowed && !(check.mends && record.draining_again());
+    } else if (check.spread.fails()) {
+      ended |= !goes_on(record, check);
+    } else if (!ended) {
+      Places& taken = places_[{check.scope, check.mends}];
+      ++taken.sound;
+      taken.recent += state_.now - check.began < recent_for ? 1 : 0;
     }
     entry = ended ? running_.erase(entry) : std::next(entry);
   }
 }
 
+bool PackAudit::goes_on(const Record& record, const Check& check) {
+  if (check.scope == Scope::borrowed) return true;
+  if (check.scope == Scope::whole) {
+    // A client asks again for as long as it cares.
+    answer(record.txn, check.spread.trouble());
+    return check.mends && record.draining_again();
+  }
+  const std::size_t most = most_failing_samples * (is_restart_point(state_.ledger, record) ? 2 : 1);
+  if (failing_samples_ >= most || archive::in_cold_storage(check.spread.trouble())) return false;
+  ++failing_samples_;
+  return true;
+}
+
 void PackAudit::conclude(const Record& record, const Check& check) {
   const PackFindings& findings = check.spread.findings();
-  unsampled_.erase(record.txn);
   if (findings.corrupt || (!findings.lacking.empty() && !record.loss)) {
     std::set<format::PackId>& suspects = suspects_[record.run];
     if (suspects.size() > 3 * most_suspects) suspects.clear();

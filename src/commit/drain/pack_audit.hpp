@@ -38,7 +38,7 @@ class PackAudit {
   std::set<std::string> take_checked_runs() { return std::exchange(checked_runs_, {}); }
   /// How a check ended that began after the first such query, or empty if it has not yet.
   std::optional<Status> outcome(const query::CheckArchived& query);
-  bool samples_fail() const { return !unsampled_.empty(); }
+  bool samples_fail() const { return failing_samples_ > 0; }
   void describe(Health& health) const;
 
  private:
@@ -48,6 +48,12 @@ class PackAudit {
     Scope scope;
     bool mends;
     Spread spread;
+    Millis began;
+  };
+  /// How many checks of a kind are under way without a failure, and how many of those began a moment ago.
+  struct Places {
+    std::size_t sound = 0;
+    std::size_t recent = 0;
   };
   struct Request {
     bool reads = false;
@@ -67,7 +73,11 @@ class PackAudit {
 
   std::ranges::subrange<Requests::iterator> requests_for(TxnId txn);
   /// Whether another check like this may start.
-  bool has_place(Scope scope, bool mends) const;
+  bool has_place(Scope scope, bool mends);
+  /// Whether none but a sample is under way.
+  bool is_idle(TxnId txn) const;
+  /// Takes note of a check that has failed. Returns whether it is tried again.
+  bool goes_on(const Record& record, const Check& check);
   void start(const Record& record, CheckTask task);
   void start_whole(const Record& record);
   void start_samples();
@@ -80,6 +90,7 @@ class PackAudit {
 
   CoordinatorState& state_;
   std::map<TxnId, Check> running_;
+  std::map<std::pair<Scope, bool>, Places> places_;
   std::set<TxnId> borrowed_checked_;
   Requests requests_;
   std::set<TxnId> wanted_;  ///< They need a whole check that has yet to start.
@@ -91,7 +102,7 @@ class PackAudit {
   std::set<std::string> checked_runs_;
 
   std::deque<TxnId> to_sample_;
-  std::map<TxnId, Status> unsampled_;  ///< A few whose last sample failed. Each round tries them again.
+  std::size_t failing_samples_ = 0;
   std::string sampled_run_;            ///< Runs take turns,
   TxnId sampled_up_to_ = TxnId::none;  ///< and so do versions.
   Millis sampled_at_{0};               ///< When the last sample ended.

@@ -9,9 +9,15 @@ namespace {
 
 constexpr Millis unasked_life = 5s;
 constexpr Millis longest_unasked_read = 6h;
-constexpr int life_in_reads = 100;
+// A read that has ended counts for as long as it took, or this, however often it is asked for.
+constexpr Millis least_life = 5s;
 constexpr std::uint64_t slow_bytes_per_ms = KiB;
 constexpr Millis slow_after = 5s;
+
+bool is_refusal(const Event& event) {
+  const auto* change = std::get_if<event::Changed>(&event);
+  return change != nullptr && change->record.ending.code == Errc::buffer_full;
+}
 
 }  // namespace
 
@@ -46,42 +52,62 @@ std::optional<Status> ReadBacks::ask(TxnId txn, bool starts) {
   }
   Read& read = reads_.at(txn);
   read.asked = state_.now;
-  if (read.took) return Status{};
+  if (read.good_until) return Status{};
   return read.spread.trouble().ok() ? std::nullopt : std::optional(read.spread.trouble());
+}
+
+void ReadBacks::await(TxnId txn) {
+  if (const auto read = reads_.find(txn); read != reads_.end()) read->second.awaited = state_.now;
+}
+
+std::set<TxnId> ReadBacks::owed() const {
+  std::set<TxnId> txns;
+  for (const auto& [txn, read] : reads_) {
+    if (read.owed && read.good_until) txns.insert(txn);
+  }
+  return txns;
+}
+
+bool ReadBacks::any_fails() const {
+  return std::ranges::any_of(reads_, [](const auto& entry) {
+    return !entry.second.good_until && entry.second.spread.keeps_failing();
+  });
 }
 
 bool ReadBacks::is_slow(TxnId txn) const {
   const auto read = reads_.find(txn);
-  return read != reads_.end() && !read->second.took && state_.now - read->second.began > slow_after;
+  return read != reads_.end() && !read->second.good_until && state_.now - read->second.began > slow_after;
 }
 
 void ReadBacks::collect(bool may_record) {
   std::erase_if(reads_, [this](const auto& entry) {
     const Read& read = entry.second;
+    if (read.good_until) return state_.now > *read.good_until;
     // A writer that has given up will be back, and must not find the read at its start again.
-    const Millis life = read.took                    ? std::max(unasked_life, life_in_reads * *read.took)
-                        : read.spread.trouble().ok() ? longest_unasked_read
-                                                     : unasked_life;
-    return state_.now - read.asked > life || (!read.took && !state_.ledger.at(read.point).readable());
+    const Millis life = read.spread.keeps_failing() ? unasked_life : longest_unasked_read;
+    return state_.now - read.asked > life || !state_.ledger.at(read.point).readable();
   });
   for (auto& [txn, read] : reads_) {
-    if (read.took) continue;
-    if (read.spread.any_done() && state_.now >= read.move_at.value_or(0ms)) {
-      if (read.move_at) read.spread.move_on();
-      read.move_at =
-          state_.now + slow_after + 2 * (state_.now - read.began) +
-          Millis(state_.ledger.at(txn).totals.stored_bytes / read.spread.lanes() / slow_bytes_per_ms);
+    if (read.good_until) continue;
+    read.owed |= read.awaited > state_.now - unasked_life && std::ranges::any_of(state_.events, is_refusal);
+    if (read.spread.keeps_failing()) read.sound_since = state_.now;
+    // Parts that lag far behind the first may be on a node whose mount hangs.
+    if (read.spread.any_done() && !std::exchange(read.paced, true)) {
+      const std::uint64_t part_bytes = state_.ledger.at(txn).totals.stored_bytes / read.spread.lanes();
+      read.spread.move_on_after(slow_after + 3 * (state_.now - read.began) +
+                                Millis(part_bytes / slow_bytes_per_ms));
     }
     // Nobody can read what is in cold storage, and the look still sees that it is there.
     if (!read.spread.advance(state_.tasks, state_.now) && !archive::in_cold_storage(read.spread.trouble()))
       continue;
     if (const PackFindings& findings = read.spread.findings(); !findings.lacking.empty()) {
       if (!may_record) continue;
+      read.owed = false;
       record_findings(state_, read.point, findings, false);
       if (state_.ledger.at(txn).state == State::persisted && !findings.unreadable)
         record_findings(state_, txn, findings, false);
     }
-    read.took = state_.now - read.began;
+    read.good_until = state_.now + std::max(least_life, state_.now - read.sound_since);
   }
 }
 

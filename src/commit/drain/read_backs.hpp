@@ -15,6 +15,12 @@ class ReadBacks {
   RestartNeed need(TxnId txn) const;
   /// OK if no read stands in the way of its eviction. Otherwise the read's last failure, if any.
   std::optional<Status> ask(TxnId txn, bool starts);
+  /// A writer waits for its room.
+  void await(TxnId txn);
+  /// Those that have just been read back, too late for a writer who was refused. They go at once, since the
+  /// read will not count any more when that writer is back.
+  std::set<TxnId> owed() const;
+  bool any_fails() const;
   /// Whether others should be evicted first.
   bool is_slow(TxnId txn) const;
   /// See EvictionLeases::collect.
@@ -27,9 +33,11 @@ class ReadBacks {
     Spread spread;
     Millis began;
     Millis asked;
-    std::optional<Millis> took;
-    std::optional<Millis>
-        move_at;  ///< Parts that lag far behind the first may be on a node whose mount hangs.
+    Millis sound_since = began;        ///< It has not failed since.
+    std::optional<Millis> good_until;  ///< Once it has ended.
+    std::optional<Millis> awaited;
+    bool owed = false;
+    bool paced = false;
   };
 
   CoordinatorState& state_;

@@ -7,8 +7,6 @@ namespace {
 
 using Outlook = ArchiveLoss::Outlook;
 
-constexpr std::size_t most_named = 20;
-
 std::optional<ArchiveLoss> loss_from(const Ledger& ledger, const Record& record, const PackFindings& findings,
                                      bool mended) {
   if (findings.lacking.empty()) return std::nullopt;
@@ -43,6 +41,8 @@ struct Span {
   std::string run;
   VersionId first;
   VersionId last;
+
+  auto operator<=>(const Span&) const = default;
 };
 
 VersionId start_of_line(const Ledger& ledger, const Record& record) {
@@ -186,20 +186,21 @@ std::uint64_t bytes_to_drain_again(const Ledger& ledger) {
 }
 
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger) {
-  std::map<std::string, std::pair<VersionId, VersionId>> spans;
   std::vector<Span> parts = kept_for_waiting_heirs(ledger);
   for (const Record* record : only_buffered(ledger))
     parts.push_back({record->run, record->loss->first, record->loss->last});
+  std::ranges::sort(parts);
+  std::vector<Span> spans;
   for (const Span& part : parts) {
     if (part.first > part.last) continue;
-    auto& [first, last] = spans.try_emplace(part.run, part.first, part.last).first->second;
-    first = std::min(first, part.first);
-    last = std::max(last, part.last);
+    if (spans.empty() || spans.back().run != part.run || spans.back().last < part.first)
+      spans.push_back(part);
+    spans.back().last = std::max(spans.back().last, part.last);
   }
   std::vector<TxnId> kept;
-  for (const auto& [run, span] : spans) {
-    const auto& attempts = ledger.run(run).attempts;
-    for (auto entry = attempts.lower_bound(span.first); entry != attempts.upper_bound(span.second); ++entry)
+  for (const Span& span : spans) {
+    const auto& attempts = ledger.run(span.run).attempts;
+    for (auto entry = attempts.lower_bound(span.first); entry != attempts.upper_bound(span.last); ++entry)
       std::ranges::copy(entry->second, std::back_inserter(kept));
   }
   return kept;
@@ -220,7 +221,7 @@ void describe_archive_losses(const Ledger& ledger, Health& health) {
   health.drain_backlog_bytes += bytes_to_drain_again(ledger);
   for (const auto& [name, run] : ledger.runs()) {
     const Record* point = restart_point(ledger, run);
-    if (point != nullptr && point->loss && ++health.restart_points_lost <= most_named)
+    if (point != nullptr && point->loss && ++health.restart_points_lost <= most_listed)
       health.problems.push_back(explain_restart_point(*point));
   }
   const std::size_t others = ledger.losses().size() - 1;

@@ -8,6 +8,9 @@
 
 namespace cairn::commit {
 
+/// Status names so many versions that have one kind of problem.
+constexpr std::size_t most_listed = 20;
+
 /// Records what a check of the version has found. `mended` says that it also uploaded what it could.
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended);
 

@@ -21,12 +21,7 @@ void Loan::advance(CoordinatorState& state, const Record& heir) {
     start(state, heir);
   if (!search_) return;
   if (search_->advance(state.tasks, state.now)) return conclude(state);
-  slow_ =
-      state.now - began_ > least_patience + Millis(packs_of(state.ledger.at(heir.base->txn)) / packs_per_ms);
-  if (slow_ && state.now >= move_at_) {
-    search_->move_on();
-    move_at_ = state.now + 2 * (state.now - began_);
-  }
+  slow_ = state.now - began_ > patience_;
   if (slow_ && !offer_) offer_ = Status{Errc::unavailable, "the archive does not show its data"};
 }
 
@@ -37,7 +32,10 @@ void Loan::start(CoordinatorState& state, const Record& heir) {
                   [subject, own = !exact_](const Portion& portion) {
                     return LoanTask{look_portion(subject, portion.part, portion.parts), own};
                   });
-  if (move_at_ == 0ms) search_->prefer(state.settings.self);
+  // This node may be why an earlier search was slow.
+  if (!slow_ && (!offer_ || offer_->code != Errc::unavailable)) search_->prefer(state.settings.self);
+  patience_ = least_patience + Millis(packs_of(state.ledger.at(heir.base->txn)) / packs_per_ms);
+  search_->move_on_after(patience_);
   began_ = state.now;
 }
 

@@ -32,7 +32,7 @@ class Loan {
   std::optional<Spread> search_;
   bool exact_ = false;  ///< The last search went by the heir's own index.
   Millis began_{0};
-  Millis move_at_{0};  ///< A node whose mount hangs never fails, so others get ever longer turns.
+  Millis patience_{0};
   bool slow_ = false;
   bool found_ = false;
   std::optional<Status> offer_;

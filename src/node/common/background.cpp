@@ -1,5 +1,7 @@
 #include "node/common/background.hpp"
 
+#include <ranges>
+
 #include "client/segments/open_index.hpp"
 #include "format/entry.hpp"
 
@@ -14,6 +16,23 @@ void visit_portion(const commit::Portion& portion, client::SegmentReader& reader
     if (portion.covers(segment.id.pack)) visit(segment);
   };
   format::visit_segments(client::open_index(reader, portion.root, nullptr), note, portion.stretch);
+}
+
+void survey_segments(client::Links& links, const std::shared_ptr<const commit::ClusterMap>& map,
+                     const std::vector<format::SegmentRef>& segments,
+                     const std::function<void(const client::Survey::Finding&)>& visit) {
+  std::set<NodeId> silent;
+  client::Survey survey(
+      links, map, [&](NodeId other) { return map->up(other) && !silent.contains(other); },
+      {.silence = commit::timing::node_silence},
+      [&](const std::vector<client::Survey::Finding>& findings) {
+        for (const client::Survey::Finding& finding : findings) {
+          for (const NodeId other : finding.unanswered | std::views::keys) silent.insert(other);
+          visit(finding);
+        }
+      });
+  for (const format::SegmentRef& segment : segments) survey.add(segment);
+  survey.settle();
 }
 
 void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& stop, Owner owner) {
@@ -35,9 +54,12 @@ void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& st
     if (--left == 0) ended.notify_one();
   };
   for (const Job& job : jobs) {
-    memory_.acquire(job.memory_bytes, [this, owner, &run, &job](const Budget::Share& share) {
-      pool_.run([&run, &job, share] { run(job); }, owner);
-    });
+    memory_.acquire(
+        job.memory_bytes,
+        [this, owner, &run, &job](const Budget::Share& share) {
+          pool_.run([&run, &job, share] { run(job); }, owner);
+        },
+        owner);
   }
   std::unique_lock lock(mutex);
   ended.wait(lock, [&] { return left == 0; });

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/segments/segment_reader.hpp"
+#include "client/segments/survey.hpp"
 #include "node/common/resources.hpp"
 
 namespace cairn::node {
@@ -13,6 +14,11 @@ constexpr Millis background_patience = 2s;
 /// A pack's segments come together and in order.
 void visit_portion(const commit::Portion& portion, client::SegmentReader& reader,
                    const std::function<void(const format::SegmentRef&)>& visit);
+
+/// Asks the nodes that are up what they hold of each. One that does not answer is not asked again.
+void survey_segments(client::Links& links, const std::shared_ptr<const commit::ClusterMap>& map,
+                     const std::vector<format::SegmentRef>& segments,
+                     const std::function<void(const client::Survey::Finding&)>& visit);
 
 /// Runs jobs in the order given, within a memory budget. Different owners take turns.
 class Background {

@@ -144,23 +144,28 @@ bool ReadabilityCheck::find_unlisted(const format::SegmentRef& segment) {
 }
 
 void ReadabilityCheck::erase_archived(Findings& findings) {
-  std::set<format::PackId> distinct;
-  for (const Survey::Finding& finding : findings) distinct.insert(finding.segment.id.pack);
-  const std::vector packs(distinct.begin(), distinct.end());
-  std::vector<std::uint8_t> archived(packs.size());
-  ParallelFor(archive_requests).for_each(packs.size(), [&](std::size_t pack, unsigned) {
-    archived[pack] = in_archive_(packs[pack]) ? 1 : 0;
-  });
-  std::erase_if(findings, [&](const Survey::Finding& finding) {
-    return archived[std::ranges::lower_bound(packs, finding.segment.id.pack) - packs.begin()] != 0;
-  });
+  for (const bool loose : {false, true}) {
+    const auto name_of = [&](const Survey::Finding& finding) {
+      return loose ? client::loose_name(finding.segment.id) : object_name(finding.segment.id.pack);
+    };
+    std::set<std::string> distinct;
+    for (const Survey::Finding& finding : findings) distinct.insert(name_of(finding));
+    const std::vector names(distinct.begin(), distinct.end());
+    std::vector<std::uint8_t> archived(names.size());
+    ParallelFor(archive_requests).for_each(names.size(), [&](std::size_t name, unsigned) {
+      archived[name] = in_archive_(names[name]) ? 1 : 0;
+    });
+    std::erase_if(findings, [&](const Survey::Finding& finding) {
+      return archived[std::ranges::lower_bound(names, name_of(finding)) - names.begin()] != 0;
+    });
+  }
 }
 
 void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disks_gone,
                      const client::Patience& patience, std::map<std::string, std::set<VersionId>>& lost) {
   const std::vector<commit::Record> unpersisted = list_unpersisted(node, patience);
-  const auto in_archive = [&](const format::PackId& pack) {
-    return node.archive->size_of(object_name(pack), {.stop = patience.stop}).has_value();
+  const auto in_archive = [&](const std::string& name) {
+    return node.archive->size_of(name, {.stop = patience.stop}).has_value();
   };
   const auto relist = [&](const query::Relist& found) { node.session.ask(found, patience); };
   ReadabilityCheck check(node.links(), in_archive, relist, patience, stopped, disks_gone);

@@ -12,7 +12,7 @@ namespace cairn::node {
 class ReadabilityCheck {
  public:
   /// Is called on several threads at once.
-  using InArchive = std::function<bool(const format::PackId&)>;
+  using InArchive = std::function<bool(const std::string& object)>;
   /// Returns once the map has the change.
   using Relist = std::function<void(const commit::query::Relist&)>;
 

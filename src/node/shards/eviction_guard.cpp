@@ -132,6 +132,10 @@ void EvictionGuard::note_leases(const commit::query::MayEvict& question, const c
     surplus_.erase(surplus);
     if (time > 0ms) dropped.push_back(txn);
   }
+  for (const TxnId txn : answer.owed) {
+    if (!owed_.contains(txn)) surplus_[txn] = false;
+  }
+  owed_ = answer.owed;
   lock.unlock();
   for (const TxnId txn : dropped) drop_(txn);
 }

@@ -50,6 +50,7 @@ class EvictionGuard {
   std::condition_variable_any wanted_;
   std::map<TxnId, Instant> cleared_;  ///< Until when.
   std::map<TxnId, bool> surplus_;
+  std::set<TxnId> owed_;                ///< As of the last answer.
   std::map<TxnId, Instant> reprieved_;  ///< Surplus that a restart needs, and until when that is believed.
   Instant evicts_until_;                ///< Till then, what will be evicted next is kept cleared.
   Millis foresight_{0};                 ///< The longest clearance in the last answer that had any.

@@ -1,7 +1,9 @@
 #include "node/tasks/drain.hpp"
 
 #include <latch>
+#include <ranges>
 
+#include "archive/names.hpp"
 #include "node/tasks/pack_reader.hpp"
 
 namespace cairn::node {
@@ -42,7 +44,11 @@ void drop_those_stored(Resources& node, Background& looks, std::vector<Pack>& pa
   jobs.reserve(packs.size());
   for (Pack& pack : packs) {
     const auto look = [&] {
-      if (node.archive->surely_holds(name_of(pack), size_of(pack), {upload_patience, stop})) pack.clear();
+      auto held = attempt(
+          [&] { return node.archive->surely_holds(name_of(pack), size_of(pack), {upload_patience, stop}); });
+      // A new upload may land on a better disk.
+      if (held.code() == Errc::unavailable && archive_answers(node, stop)) return;
+      if (held.value()) pack.clear();
     };
     jobs.push_back({0, look});
   }
@@ -50,7 +56,29 @@ void drop_those_stored(Resources& node, Background& looks, std::vector<Pack>& pa
   std::erase_if(packs, std::mem_fn(&Pack::empty));
 }
 
+// Parity covers one node that is down, unless others have lost their shards.
+void demand_enough_shards(Resources& node, const std::vector<format::SegmentRef>& segments) {
+  const auto map = node.links().map();
+  const std::vector<NodeId> down = map->down_nodes();
+  if (down.size() != 1) return;
+  bool lacks = false;
+  bool sure = true;
+  survey_segments(node.links(), map, segments, [&](const client::Survey::Finding& finding) {
+    lacks |= !finding.readable();
+    sure &= finding.unanswered.empty();
+  });
+  if (lacks && sure)
+    fail(Errc::lost, "node {} is down, and the others have too few of its shards", down.front());
+}
+
 }  // namespace
+
+bool archive_answers(Resources& node, const std::stop_token& stop) {
+  return !stop.stop_requested() &&
+         attempt([&] {
+           return node.archive->size_of(archive::log_name(0), {background_patience, stop});
+         }).ok();
+}
 
 void UploadPauses::pause(const commit::PauseTask& task, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
@@ -75,7 +103,8 @@ Uploads::Uploads(std::size_t memory_bytes, unsigned most_streams, UploadPauses& 
 
 void Uploads::send(Resources& node, client::SegmentReader& reader, const std::vector<Pack>& packs,
                    const std::stop_token& stop, const std::function<void(const Pack&)>& stored, Owner lane,
-                   std::uint64_t order) {
+                   std::uint64_t order, bool loose) {
+  const auto bytes_in = [&](const Pack& pack) { return loose ? pack.front().length : size_of(pack); };
   const auto upload = [&](const Pack& pack, const TransferWindow::Progress& progress) {
     const auto open = [&] {
       const auto parts = read_version(node, stop, [&] {
@@ -87,11 +116,12 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
       };
     };
     check_stop(stop);
-    node.archive->put_stream(name_of(pack), {size_of(pack), open}, {upload_patience, stop, progress});
+    node.archive->put_stream(loose ? client::loose_name(pack.front().id) : name_of(pack),
+                             {bytes_in(pack), open}, {upload_patience, stop, progress});
     stored(pack);
   };
   std::vector<std::uint64_t> sizes;
-  std::ranges::transform(packs, std::back_inserter(sizes), size_of);
+  std::ranges::transform(packs, std::back_inserter(sizes), bytes_in);
 
   std::atomic_flag failed;
   std::mutex mutex;
@@ -123,20 +153,24 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
   if (!trouble.ok()) raise(trouble);
 }
 
-commit::TaskResult drain(Resources& node, Drains& drains, const commit::DrainTask& task,
-                         const std::stop_source& hold, const std::stop_token& stop) try {
+namespace {
+
+/// Adds to `needed` each segment before it is read.
+void drain_share(Resources& node, Drains& drains, const commit::DrainTask& task, const std::stop_source& hold,
+                 const std::stop_token& stop, std::vector<format::SegmentRef>& needed) {
   client::SegmentReader reader(node.session, {background_patience, stop});
   commit::DrainShare share(task);
   read_version(node, stop, [&] {
     visit_portion(task.portion, reader, [&](const format::SegmentRef& segment) { share.add(segment); });
   });
   std::vector<Pack> packs = share.finish();
+  std::ranges::copy(packs | std::views::join, std::back_inserter(needed));
   if (!task.first_try) drop_those_stored(node, drains.looks, packs, stop);
   std::size_t bytes = 0;
   for (const Pack& pack : packs) bytes += size_of(pack);
   if (bytes <= commit::small_drain_bytes) {
     drains.small.send(node, reader, packs, stop);
-    return {};
+    return;
   }
 
   if (task.held) {
@@ -149,9 +183,22 @@ commit::TaskResult drain(Resources& node, Drains& drains, const commit::DrainTas
   } else {
     drains.large.send(node, reader, packs, stop, [](const Pack&) {}, Owner{task.lane}, task.order);
   }
-  return {};
-} catch (const Unread& unread) {
-  return {.status = current_failure(), .unread_without = unread.without};
+}
+
+}  // namespace
+
+commit::TaskResult drain(Resources& node, Drains& drains, const commit::DrainTask& task,
+                         const std::stop_source& hold, const std::stop_token& stop) {
+  std::vector needed{task.portion.root.segment};
+  try {
+    drain_share(node, drains, task, hold, stop, needed);
+    return {};
+  } catch (const Unread& unread) {
+    return {.status = current_failure(), .unread_without = unread.without};
+  } catch (const Unavailable&) {
+    if (!stop.stop_requested()) demand_enough_shards(node, needed);
+    throw;
+  }
 }
 
 }  // namespace cairn::node

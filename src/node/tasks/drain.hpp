@@ -27,12 +27,13 @@ class Uploads {
   Uploads(std::size_t memory_bytes, unsigned most_streams, UploadPauses& pauses);
 
   /// Reads the packs from either tier, uploads them, and tells `stored` of each, on any thread. Returns when
-  /// none is under way. After one fails, the rest are skipped and its failure is thrown.
+  /// none is under way. After one fails, the rest are skipped and its failure is thrown. If they are `loose`,
+  /// each is one segment, and gets a name of its own.
   void send(
       Resources& node, client::SegmentReader& reader, const std::vector<commit::Pack>& packs,
       const std::stop_token& stop,
       const std::function<void(const commit::Pack&)>& stored = [](const commit::Pack&) {},
-      Owner lane = Owner::none, std::uint64_t order = 0);
+      Owner lane = Owner::none, std::uint64_t order = 0, bool loose = false);
   TransferWindow& window() { return window_; }
 
  private:
@@ -50,6 +51,9 @@ struct Drains {
   Uploads small{4 * commit::small_drain_bytes, 32, pauses};
   Background looks{1, 48};
 };
+
+/// If it does, a request that has just failed tells of its own object, and not of an outage.
+bool archive_answers(Resources& node, const std::stop_token& stop);
 
 /// Uploads the share's packs, without parity. Those that an earlier try has stored are left alone. A held
 /// task uploads once `hold` is stopped. A failure for want of nodes to read from is returned, and any other

@@ -11,6 +11,7 @@
 #include "format/entry.hpp"
 #include "format/frame.hpp"
 #include "format/slot_table.hpp"
+#include "node/tasks/log_tasks.hpp"
 
 namespace cairn::node {
 namespace {
@@ -27,6 +28,8 @@ constexpr int whole_lasts_looks = 20;
 constexpr std::uint64_t sampled_stretch_segments = 4096;
 constexpr std::size_t packs_per_sampled = 16;
 constexpr std::size_t most_sampled = 8;
+// After an upload that has not cured a pack's failure.
+constexpr Millis renewal_rest = 5min;
 
 using commit::Pack;
 using Packs = std::map<format::PackId, Pack>;
@@ -72,8 +75,12 @@ class PackChecker::Work {
                   }} {}
 
   commit::PackFindings run() {
-    if (task_.glances) return glance();
-    if (task_.is_look()) return look_for_all(task_.scope == Scope::look);
+    if (task_.is_look()) {
+      auto seen =
+          attempt([&] { return task_.glances ? glance() : look_for_all(task_.scope == Scope::look); });
+      const bool cold = !seen.ok() && archive::in_cold_storage(seen.failure());
+      return cold && task_.scope == Scope::own_look && adds_up() ? findings_ : seen.value();
+    }
     Packs needed;
     if (task_.scope == Scope::borrowed) {
       needed = list_needed();
@@ -147,6 +154,25 @@ class PackChecker::Work {
     return find_lacking(sample).empty();
   }
 
+  // A bad sector or a dead disk gives errors, and not zeroes. That proves no loss, but a new upload of the
+  // same bytes does no harm, and lets the next check pass.
+  void renew_failed() {
+    const archive::Patience brief{background_patience, patience_.stop};
+    for (const auto& pack : failed_) {
+      const auto answers = [&] { return is_archived(pack.first, pack.second, brief); };
+      if (!archive_answers(node(), patience_.stop) || attempt(answers).ok()) return;
+      std::unique_lock lock(checker_.mutex_);
+      if (Clock::now() < checker_.renewable_at_.find(pack.first.txn)) return;
+      checker_.renewable_at_.insert(pack.first.txn, after(renewal_rest), 1);
+      lock.unlock();
+      Packs one{pack};
+      store_whole(pack.first.txn, one);
+      answers();
+      lock.lock();
+      checker_.renewable_at_.insert(pack.first.txn, Clock::now(), 1);
+    }
+  }
+
  private:
   Resources& node() { return checker_.node_; }
   TxnId txn() const { return task_.portion.root.segment.id.pack.txn; }
@@ -159,8 +185,8 @@ class PackChecker::Work {
   }
   void run_all(const std::vector<Background::Job>& jobs) {
     requests_ += jobs.size();
-    // A wait behind a large look would pass for the archive's silence, so looks take turns.
-    background_.run_all(jobs, patience_.stop, task_.is_look() ? Owner{number_of(txn())} : Owner::none);
+    // A wait behind a large look would pass for the archive's silence, so versions take turns.
+    background_.run_all(jobs, patience_.stop, Owner{number_of(txn())});
   }
 
   // A read through the owner would stage the page, and so bring parts of evicted versions back.
@@ -213,19 +239,11 @@ class PackChecker::Work {
   Packs unbuffered(const Packs& needed, const std::shared_ptr<const commit::ClusterMap>& map,
                    const std::function<bool(const client::Survey::Finding&)>& enough) {
     Packs rest;
-    std::set<NodeId> silent;
-    client::Survey survey(
-        node().links(), map, [&](NodeId other) { return map->up(other) && !silent.contains(other); },
-        {.silence = commit::timing::node_silence},
-        [&](const std::vector<client::Survey::Finding>& findings) {
-          for (const client::Survey::Finding& finding : findings) {
-            for (const NodeId other : finding.unanswered | std::views::keys) silent.insert(other);
-            if (!enough(finding)) rest[finding.segment.id.pack].push_back(finding.segment);
-          }
-        });
-    for (const format::SegmentRef& segment : needed | std::views::values | std::views::join)
-      survey.add(segment);
-    survey.settle();
+    std::vector<format::SegmentRef> segments;
+    std::ranges::copy(needed | std::views::values | std::views::join, std::back_inserter(segments));
+    survey_segments(node().links(), map, segments, [&](const client::Survey::Finding& finding) {
+      if (!enough(finding)) rest[finding.segment.id.pack].push_back(finding.segment);
+    });
     return rest;
   }
 
@@ -238,19 +256,40 @@ class PackChecker::Work {
     for (const auto& [owner, packs] : find_lacking(needed)) findings_.lacking.push_back(packs.begin()->first);
   }
 
+  // Without the index, only the sum of their sizes shows that the version's own packs are all there.
+  bool adds_up() {
+    const auto records =
+        node().session.ask(commit::query::ByTxn{txn()}, {background_patience, patience_.stop}).records;
+    const std::vector<std::string> names = checker_.archive_->list(client::folder_name(txn()), patience_);
+    std::atomic<std::uint64_t> bytes = 0;
+    std::vector<Background::Job> jobs;
+    for (const std::string& name : names) {
+      if (name == client::pack_name_in(name))
+        jobs.push_back({0, [&] { bytes += checker_.archive_->size_of(name, patience_).value_or(0); }});
+    }
+    run_all(jobs);
+    return !records.empty() && bytes == records.front().totals.stored_bytes;
+  }
+
   bool is_suspect(const format::PackId& pack) const { return task_.suspects.contains(pack); }
   bool reads(const format::PackId& pack) const {
     return task_.reads || is_suspect(pack) || evicted_.contains(pack) || task_.corrupt.contains(pack.txn);
   }
 
-  bool is_archived(const format::PackId& id, const Pack& segments) {
-    const std::uint64_t size = checker_.archive_->size_of(object_name(id), patience_).value_or(0);
+  bool is_archived(const format::PackId& id, const Pack& segments, const archive::Patience& patience) {
+    const std::uint64_t size = checker_.archive_->size_of(object_name(id), patience).value_or(0);
     note_answer();
-    if (!fits(segments, size)) return false;
+    const auto is_there = [&](const format::SegmentRef& one) {
+      return fits({one}, size) ||
+             checker_.archive_->size_of(client::loose_name(one.id), patience) == one.length;
+    };
+    const bool packed = fits(segments, size);
+    if (!packed && (id.txn == txn() || !std::ranges::all_of(segments, is_there))) return false;
     // An earlier mend may have left it, stored unchecked.
-    const bool doubted = task_.mends && !checker_.archive_->surely_holds(object_name(id), size, patience_);
+    const bool doubted =
+        task_.mends && !(packed && checker_.archive_->surely_holds(object_name(id), size, patience));
     if (!(reads(id) || doubted) || succeeds([&] {
-          for (const auto& one : segments) client::download(*checker_.archive_, whole(one), patience_);
+          for (const auto& one : segments) client::download(*checker_.archive_, whole(one), patience);
         }))
       return true;
     const std::lock_guard lock(mutex_);
@@ -299,9 +338,10 @@ class PackChecker::Work {
     jobs.reserve(needed.size());
     for (const auto& pack : needed) {
       const auto look = [&] {
-        if (is_archived(pack.first, pack.second)) return;
+        auto archived = attempt([&] { return is_archived(pack.first, pack.second, patience_); });
         const std::lock_guard lock(mutex_);
-        lacking[pack.first.txn].insert(pack);
+        if (archived.code() == Errc::unavailable) failed_.insert(pack);
+        if (!archived.value()) lacking[pack.first.txn].insert(pack);
       };
       jobs.push_back({reads(pack.first) || task_.mends ? limits::segment_bytes : 0, look});
     }
@@ -333,18 +373,24 @@ class PackChecker::Work {
     return packs;
   }
 
-  // Without their owner's table, the packs of which the version needs all from the start up to some point.
-  // Such a part can be stored, since its size tells those who need more that it is not there. One with holes
-  // cannot.
-  std::vector<Pack> starts_of(const Packs& lacking) {
+  // The first pack that is beyond help ends it, so an evicted version costs no try for each.
+  void store_whole(TxnId owner, Packs& lacking) {
     std::vector<Pack> packs;
-    for (auto [id, pack] : lacking) {
-      std::ranges::sort(pack, {}, [](const format::SegmentRef& segment) { return segment.id.offset; });
-      auto size = attempt([&segments = pack] { return size_of(segments); });
-      if (size.ok() && checker_.archive_->size_of(object_name(id), patience_) < size.value())
-        packs.push_back(std::move(pack));
-    }
-    return packs;
+    for (auto& [id, pack] : look_up(owner, lacking)) packs.push_back(std::move(pack));
+    checker_.uploads_.send(node(), reader_, packs, patience_.stop, [&](const Pack& pack) {
+      const std::lock_guard lock(mutex_);
+      lacking.erase(pack.front().id.pack);
+    });
+  }
+
+  // The buffer may have no more of a pack than this version borrows.
+  void store_loose(Packs& lacking) {
+    std::vector<Pack> segments;
+    for (const format::SegmentRef& segment : lacking | std::views::values | std::views::join)
+      segments.push_back({segment});
+    checker_.uploads_.send(
+        node(), reader_, segments, patience_.stop, [](const Pack&) {}, Owner::none, 0, true);
+    lacking.clear();
   }
 
   bool misses_a_node() {
@@ -355,15 +401,10 @@ class PackChecker::Work {
   // Leaves the packs that it has not uploaded.
   void mend(TxnId owner, Packs& lacking) {
     const bool doubted = misses_a_node();
-    std::vector<Pack> packs;
-    for (auto& [id, pack] : look_up(owner, lacking)) packs.push_back(std::move(pack));
-    if (packs.empty()) packs = starts_of(lacking);
-    const auto stored = [&](const Pack& pack) {
-      const std::lock_guard lock(mutex_);
-      lacking.erase(pack.front().id.pack);
-    };
-    // The first pack that is beyond help ends it, so an evicted version costs no try for each.
-    (void)succeeds([&] { checker_.uploads_.send(node(), reader_, packs, patience_.stop, stored); });
+    const auto sent = attempt([&] { return succeeds([&] { store_whole(owner, lacking); }); });
+    // With a node down, the rest of a pack is not surely gone, but may never be back.
+    if (owner != txn() && (sent.ok() || doubted)) (void)succeeds([&] { store_loose(lacking); });
+    if (!sent.ok() && !lacking.empty()) raise(sent.failure());
     findings_.unreadable =
         findings_.unreadable || !succeeds([&] {
           for (const format::SegmentRef& segment : lacking | std::views::values | std::views::join)
@@ -383,13 +424,29 @@ class PackChecker::Work {
   std::mutex mutex_;
   commit::PackFindings findings_;
   Packs evicted_;
+  Packs failed_;
   bool lists_ = true;  ///< Until a listing has failed.
   std::set<std::string> listed_folders_;
   std::unordered_map<std::size_t, std::uint64_t> listed_;  ///< Sizes, by the names' hashes, to save memory.
 };
 
 commit::PackFindings PackChecker::check(const commit::CheckTask& task, const std::stop_token& stop) {
-  return Work(*this, task.is_look() ? own_requests_ : requests_, task, stop).run();
+  const TxnId txn = task.portion.root.segment.id.pack.txn;
+  std::unique_lock lock(mutex_);
+  const bool apart = (task.is_look() || task.scope == Scope::sample) && failing_.find(txn).value_or(false);
+  lock.unlock();
+  Work work(*this, apart ? failing_requests_ : task.is_look() ? own_requests_ : requests_, task, stop);
+  auto findings = attempt([&] { return work.run(); });
+  lock.lock();
+  failing_.insert(txn, !findings.ok() && (apart || !stop.stop_requested()), 1);
+  lock.unlock();
+  (void)attempt([&] { work.renew_failed(); });
+  if (findings.value().lacking.empty()) {
+    const auto logged = attempt([&] { demand_log_end(*archive_, task.confirms_up_to, {.stop = stop}); });
+    // Another node may have the right archive.
+    if (!logged.ok()) fail(Errc::unavailable, "{}", logged.failure().message);
+  }
+  return std::move(findings.value());
 }
 
 commit::TaskResult PackChecker::find_loan(const commit::LoanTask& task, const std::stop_token& stop,
@@ -405,9 +462,12 @@ std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& 
   for (const commit::Record& record : records) {
     const auto look = [&] {
       const commit::CheckTask task{commit::look_portion(record)};
-      const bool found = Work(*this, own_requests_, task, stop).look_for_all(!record.loss).lacking.empty();
+      auto found = attempt([&] {
+        return Work(*this, entry_requests_, task, stop).look_for_all(!record.loss).lacking.empty();
+      });
+      if ((found.ok() || !archive_answers(node_, stop)) && found.value()) return;
       const std::lock_guard lock(mutex_);
-      if (!found) unwhole.push_back(record.txn);
+      unwhole.push_back(record.txn);
     };
     jobs.push_back({0, look});
   }

@@ -27,7 +27,7 @@ std::uint64_t size_of(const commit::Pack& pack) {
 PackReader::PackReader(client::Links& links, client::SegmentReader& reader, Budget& memory,
                        const commit::Pack& pack, std::stop_token stop)
     : links_(links), reader_(reader), memory_(memory), pack_(pack), stop_(std::move(stop)) {
-  reserve(std::min<std::uint64_t>(size_of(pack), usual_share_bytes));
+  reserve(std::min<std::uint64_t>(pack.size() == 1 ? pack.front().length : size_of(pack), usual_share_bytes));
   gather();
 }
 

@@ -118,7 +118,7 @@ void sweep_listed(Resources& node, Background& background, const commit::SweepTa
   for (const TxnId txn : ended) {
     std::set<std::string> strays;
     for (std::string& name : node.archive->list(client::folder_name(txn), {patience, stop})) {
-      if (!needed.contains(hash(name))) strays.insert(std::move(name));
+      if (!needed.contains(hash(client::pack_name_in(name)))) strays.insert(std::move(name));
     }
     remove_all(node, background, strays, task.names_per_s, stop);
   }

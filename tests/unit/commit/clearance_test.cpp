@@ -19,7 +19,7 @@ class Clearances : public testing::Test {
     rig.watch = [this](NodeId node, const Relay::Effects& effects) {
       for (const auto& [id, task] : effects.started) {
         const auto* check = std::get_if<CheckTask>(&task);
-        if (check != nullptr && check->reads) reads.push_back(check->only_of);
+        if (check != nullptr && check->reads) reads.push_back(check->only_of), readers.emplace_back(node, id);
         if (check != nullptr && (check->glances || check->reads)) {
           if (const auto& result = check->reads ? read : glanced) rig.relays[node].finished(id, *result);
           continue;
@@ -61,14 +61,19 @@ class Clearances : public testing::Test {
     rig.settle();
   }
 
+  void end_reads() {
+    for (const auto& [node, id] : std::exchange(readers, {})) rig.relays[node].finished(id, {});
+    rig.settle();
+  }
+
   /// Returns the party's verdict after nodes have held its shards for that long.
-  Verdict wait_for_room(const WriteOptions& options, Millis time) {
+  Verdict wait_for_room(const WriteOptions& options, Millis time, VersionId victim = 1) {
     Report queued = writer_of(1, 1);
     queued.writing->queued = true;
     queued.writing->options = options;
     for (; time > 0ms; time -= 500ms) {
       rig.report(0, queued);
-      EXPECT_FALSE(clears(1, 400ms));
+      EXPECT_FALSE(clears(victim, 400ms));
     }
     return rig.verdicts.at(1);
   }
@@ -78,6 +83,7 @@ class Clearances : public testing::Test {
   std::optional<TaskResult> glanced = TaskResult{};
   std::optional<TaskResult> read = TaskResult{};
   std::vector<TxnId> reads;
+  std::vector<std::pair<NodeId, TaskId>> readers;
   std::map<TxnId, Look> looks;  ///< The latest for each.
   std::map<std::uint32_t, Look> parts;
 };
@@ -250,6 +256,43 @@ TEST_F(Clearances, AReadBackGoesOnAfterItsWriterHasGivenUp) {
   rig.pass(30s);
   EXPECT_FALSE(clears(3, 1s));
   EXPECT_EQ(reads.size(), begun);
+}
+
+TEST_F(Clearances, AReadBackGrowsOldHoweverOftenItIsAskedFor) {
+  const auto passes = [this] {
+    rig.pass(500ms);
+    const bool cleared = clears(3);
+    rig.settle();
+    end_look(3);
+    return cleared || clears(3);
+  };
+  ASSERT_TRUE(passes());
+  read = TaskResult{.packs = {.lacking = {{txn_of(3)}}, .corrupt = true}};
+  for (int turn = 0; turn < 12; ++turn) passes();
+  EXPECT_FALSE(passes());
+  EXPECT_TRUE(rig.ask(query::ByTxn{txn_of(3)}).records.at(0).loss);
+}
+
+TEST_F(Clearances, ALongReadBackCountsOnlyForAsLongAsItTook) {
+  read.reset();
+  EXPECT_FALSE(clears(3, 10s));
+  end_reads();
+  EXPECT_THAT(rig.ask(query::MayEvict{}).owed, testing::IsEmpty());
+  const std::size_t begun = reads.size();
+  for (const bool counts : {true, false}) {
+    rig.pass(8s);
+    clears(3, 200ms);
+    EXPECT_EQ(reads.size() == begun, counts);
+  }
+}
+
+TEST_F(Clearances, WhatIsReadBackTooLateForAWriterGoesAtOnce) {
+  read.reset();
+  ASSERT_EQ(wait_for_room({.when_full = WhenFull::refuse}, 9s, 3).ending.code, Errc::buffer_full);
+  rig.pass(20s);
+  EXPECT_THAT(rig.ask(query::MayEvict{}).owed, testing::IsEmpty());
+  end_reads();
+  EXPECT_THAT(rig.ask(query::MayEvict{}).owed, testing::ElementsAre(txn_of(3)));
 }
 
 TEST_F(Clearances, AnOrderThatAwaitsAReadHearsThatTheArchiveHangs) {

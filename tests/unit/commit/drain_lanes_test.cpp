@@ -14,8 +14,13 @@ class DrainLanes : public testing::Test, public Rig {
     settle();
     watch = [this](NodeId node, const Relay::Effects& effects) {
       for (const auto& [id, task] : effects.started) {
-        if (const auto* drain = std::get_if<DrainTask>(&task))
-          started.insert(drain->portion.root.segment.id.pack.txn);
+        if (const auto* drain = std::get_if<DrainTask>(&task)) {
+          const TxnId txn = *started.insert(drain->portion.root.segment.id.pack.txn).first;
+          if (results.contains(txn))
+            relays[node].finished(id, {results.at(txn)});
+          else
+            running[txn].emplace_back(node, id);
+        }
         if (const auto* pause = std::get_if<PauseTask>(&task); pause != nullptr && node == 0) {
           for (const TxnId txn : pause->txns) paused[txn] += pause->time;
         }
@@ -43,6 +48,14 @@ class DrainLanes : public testing::Test, public Rig {
     }
   }
 
+  /// Its drains end so, now and from now on.
+  void end(TxnId txn, const Status& result) {
+    results[txn] = result;
+    for (const auto& [node, id] : running[txn]) relays[node].finished(id, {result});
+  }
+
+  std::map<TxnId, std::vector<std::pair<NodeId, TaskId>>> running;
+  std::map<TxnId, Status> results;
   std::set<TxnId> started;
   std::map<TxnId, Millis> paused;
 };
@@ -69,6 +82,36 @@ TEST_F(DrainLanes, ManyRunsOfOneUserHoldUpNoOther) {
     EXPECT_TRUE(started.contains(commit("other", bytes, "bob")));
     EXPECT_FALSE(started.contains(commit("another", bytes, "bob")));
   }
+}
+
+TEST_F(DrainLanes, HundredsOfRunsOfOneUserHideNoOther) {
+  for (int run = 0; run < 300; ++run) commit(fmt::format("member-{}", run), KiB);
+  EXPECT_TRUE(started.contains(commit("zoe", KiB, "zoe")));
+}
+
+TEST_F(DrainLanes, RunsThatKeepFailingHoldUpNoOther) {
+  for (const std::uint64_t bytes : {KiB, 50 * MiB}) {
+    for (int run = 0; run < 10; ++run)
+      end(commit(fmt::format("bad-{}-{}", bytes, run), bytes), {Errc::refused, "denied"});
+    const TxnId other = commit("other", bytes);
+    pass(3s);
+    EXPECT_TRUE(started.contains(other));
+  }
+}
+
+TEST_F(DrainLanes, ARunThatKeepsFailingDoesNotStartItsWholeBacklog) {
+  for (int version = 0; version < 40; ++version) end(commit("bad", KiB), {Errc::refused, "denied"});
+  pass(10s);
+  EXPECT_LT(started.size(), 16);
+}
+
+TEST_F(DrainLanes, AHundredUnreadableVersionsArePassed) {
+  for (int run = 0; run < 100; ++run)
+    end(commit(fmt::format("member-{}", run), KiB), {Errc::lost, "too few shards"});
+  const TxnId later = commit("member-99", KiB);
+  end(later, {});
+  pass(1s);
+  EXPECT_EQ(ask(query::ByTxn{later}).records.at(0).state, State::persisted);
 }
 
 TEST_F(DrainLanes, ALargeVersionPausesForAnothersFewPacksWithinBounds) {

@@ -273,5 +273,45 @@ TEST_F(LostPacks, AnOutcomeThatNobodyFetchedSoonIsDropped) {
   EXPECT_TRUE(rig.ask(query::CheckArchived{txn_of(1), 7}).checked);
 }
 
+TEST_F(LostPacks, ARestartPointThatNoNodeCanSeeIsAFaultOfTheArchive) {
+  int failures = 1;
+  look = [&](const CheckTask&) {
+    return failures-- > 0 ? TaskResult{failure(Errc::unavailable, "503")} : TaskResult{};
+  };
+  rig.sweep = [](const SweepTask&) { return TaskResult{}; };
+  serve(1);
+  for (int turn = 0; turn < 20; ++turn, rig.pass(100ms))
+    ASSERT_FALSE(rig.ask(query::Health{}).health.archive_fails);
+  failures = 1000;
+  rig.pass(12s);
+  EXPECT_TRUE(rig.ask(query::Health{}).health.archive_fails);
+  EXPECT_THAT(rig.ask(query::Health{}).health.problems, ElementsAre(testing::HasSubstr("503")));
+  failures = 0;
+  rig.pass(3s);
+  EXPECT_FALSE(rig.ask(query::Health{}).health.archive_fails);
+}
+
+TEST_F(LostPacks, MendsThatKeepFailingTakeTurnsAndHoldUpNoOther) {
+  constexpr VersionId sound = 100;
+  int mends = 0;
+  bool purged = false;
+  look = [&](const CheckTask& task) {
+    const TxnId txn = task.portion.root.segment.id.pack.txn;
+    if (txn == txn_of(sound) && (task.mends || !purged)) return purged = false, TaskResult{};
+    if (task.mends) return ++mends, TaskResult{failure(Errc::unavailable, "a node is down")};
+    return TaskResult{.packs = {{{txn}}}};
+  };
+  serve(200);
+  rig.pass(30s);
+  ASSERT_EQ(kept[0].size(), 199);
+  purged = true;
+  rig.ask(query::CheckArchived{txn_of(sound), 1});
+  mends = 0;
+  rig.pass(2s);
+  EXPECT_FALSE(purged);
+  EXPECT_TRUE(record_of(sound).archived());
+  EXPECT_THAT(mends, testing::AllOf(testing::Gt(0), testing::Lt(500)));
+}
+
 }  // namespace
 }  // namespace cairn::commit

@@ -47,7 +47,7 @@ class Readability : public testing::Test {
   }
 
   Errc check(const std::function<void()>& once_begun = [] {}) {
-    const auto in_archive = [this](const format::PackId&) { return ++archive_requests, archived; };
+    const auto in_archive = [this](const std::string&) { return ++archive_requests, archived; };
     const auto relist = [this](const commit::query::Relist& found) {
       for (const auto& [slot, node] : found.holders) map.groups.at(found.group).at(slot).push_back(node);
       publish();

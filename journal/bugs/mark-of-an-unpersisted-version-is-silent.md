@@ -1,0 +1,7 @@
+# The mark of an unpersisted version gave no warning in an outage
+
+- **Found by** a tester (a model).
+- **How it showed.** After the disks were put back, the version was fit again.
+- **Cause.** Such a mark was thought to die only with its version.
+- **Fix.** The bulletin names marked versions too, and a mark waits for it, or warns.
+- **Tests.** `test_nor_is_the_mark_of_an_unpersisted_version`.

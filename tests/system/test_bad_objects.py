@@ -1,0 +1,42 @@
+"""One object that the archive fails to give stops nothing else, and is replaced if the buffer has it."""
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import MiB, largest, put
+from test_lost_packs import check_alone, packs
+from test_partial_outage import NODES, Relay, cluster, relay, save
+
+__all__ = ["cluster", "relay"]
+
+
+@pytest.mark.parametrize("methods", [{b"GET"}, {b"GET", b"HEAD"}], ids=["reads", "all"])
+def test_a_restart_points_bad_pack_is_uploaded_again(cluster: Cluster, relay: Relay,
+                                                     methods: set[bytes]) -> None:
+    relay.serve(*NODES)
+    save(cluster, 1, 36 * MiB)
+    relay.bad_methods = methods
+    relay.spoil(largest(packs(cluster)))
+    put(cluster, "r", 2, 36 * MiB)
+    check_alone(cluster, 1, 36 * MiB)
+
+
+def test_so_is_one_that_goes_bad_before_its_entry(cluster: Cluster, relay: Relay) -> None:
+    relay.serve(*NODES)
+    save(cluster, 1, 100)
+    relay.denied = b"log/%020d" % len(list(cluster.dir.glob("archive/cairn/log/0*")))
+    put(cluster, "r", 2, MiB)
+    cluster.wait_status("its entry to fail", lambda now: "log cannot be reached" in str(now["problems"]))
+    relay.spoil(largest(packs(cluster)))
+    relay.denied = b""
+    cluster.run("persist", "r", 2)
+    check_alone(cluster, 2, MiB)
+
+
+def test_a_bad_copy_of_a_record_stops_no_entry(cluster: Cluster, relay: Relay) -> None:
+    relay.serve(*NODES)
+    cluster.run("retain", "r", "--keep-last", 1)
+    first = save(cluster, 1, MiB)
+    relay.spoil(cluster.dir / "archive/cairn/copies" / first.name)
+    save(cluster, 2, MiB)
+    wait_for("the sweep", lambda: not any(first.glob("*")))
+    save(cluster, 3, MiB)
