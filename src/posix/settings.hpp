@@ -31,6 +31,8 @@ struct Settings {
   std::uint32_t process = 0;         ///< The one that `cairn exec` became.
   /// A file in that process's memory. It gets a byte when the process or a child of it calls MPI_Init.
   std::uint32_t started_descriptor = 0;
+
+  bool has_many_ends() const { return end_pattern.find_first_of("*?[") != std::string::npos; }
 };
 
 constexpr const char* settings_variable = "CAIRN_EXEC";

@@ -170,13 +170,14 @@ int Watcher::before_exit(const char* call, int status, Exit exit) {
   return fails_exit_ ? stopped_code : status;
 }
 
-void await_watchers() {
+void await_watchers(const std::string& name, bool truncates) {
   const Inside inside;
   for (const Instant end = after(time_to_settle()); Clock::now() < end; std::this_thread::sleep_for(20ms)) {
     const std::lock_guard lock(job_mutex());
     if (!job_runs()) return;
     const Job& job = current_job();
-    if (!job.signs.ended_own_files || job.has_been_late || !job.last.part || !job.seldom_meets()) return;
+    if (!job.signs.ended_own_files || job.has_been_late) return;
+    if (!(job.last.part && job.seldom_meets()) && !begins_again(job, name, truncates)) return;
   }
 }
 

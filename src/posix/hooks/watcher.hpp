@@ -54,7 +54,7 @@ class Watcher {
   std::atomic<bool> has_left_ = false;
 };
 
-/// A program that makes no meetings lets the watchers commit its last checkpoint before it begins the next.
-void await_watchers();
+/// A program that makes no meetings lets the watchers commit its last checkpoint before it opens the next.
+void await_watchers(const std::string& name, bool truncates);
 
 }  // namespace cairn::posix
