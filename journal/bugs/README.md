@@ -4,6 +4,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Jobs, ranks and restarts
 
+- [`rm` did not see a batch job that had only called `open`](rm-misses-a-job-that-only-opens.md)
+- [In a run without steps, a rule pruned the real versions after a fresh start](fresh-start-without-steps-prunes-the-run.md)
 - [`abort` succeeded on a version that had committed](abort-succeeds-on-a-committed-version.md)
 - [A script that a task had submitted waited for ranks that did not exist](batch-script-counts-as-a-task.md)
 - [A steady `save` was aborted for making no progress](busy-save-misses-deadline.md)
@@ -91,6 +93,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Saving and restoring files
 
+- [A `put` over a folder of folders left a version that could not be restored](put-replaces-a-folder-of-folders.md)
 - [A restore stopped midway in a folder with the sticky bit](restore-stops-in-a-sticky-folder.md)
 - [A `put` on a saved folder left a version that could not be restored](put-spoils-a-saved-folder.md)
 - [A handled signal failed a call in the mount](signal-fails-a-lookup.md)
@@ -144,6 +147,9 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Unchanged programs
 
+- [`cairn exec` stopped a program whose second checkpoint came at once](exec-stops-at-a-quick-second-checkpoint.md)
+- [The watchers paired a checkpoint with a later step's side file](exec-side-file-is-of-a-later-step.md)
+- [Under `cairn exec`, a rank with fewer files than last time held the commit for ever](exec-waits-for-a-rank-with-fewer-files.md)
 - [`cairn exec` dropped a checkpoint that no meeting followed](exec-drops-ended-checkpoint.md)
 - [The watchers of `cairn exec` took the wrong files for one checkpoint](exec-watchers-misjudge.md)
 - [Under `cairn exec`, a sign that could not come went unnoticed](exec-sign-never-comes.md)
@@ -160,6 +166,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Libraries and languages
 
+- [With the best effort, puts needed memory for their uncompressed bytes](best-effort-waits-uncompressed.md)
+- [`export` left out symbolic links and empty folders](export-drops-links.md)
 - [Open: gfortran gives a box wrong cells from a function that returns a component](fortran-box-from-a-pointer-function.md)
 - [`verify` and `stage` called a deleted run's version damaged](deleted-version-is-called-damaged.md)
 - [A write to the spool that hung aborted the version](hung-spool-write-aborts.md)

@@ -6,4 +6,5 @@
 - **Fix:** The start time is left out for such a Slurm job. Under PBS and LSF, a process that surely descends from the batch script adds that script's process and host. Two origins differ by that only if both have it.
 - **Test:** `test_a_requeued_job_has_read_nothing` in tests/system/test_reads_and_claims.py; `AScriptAndItsStepsShareTheirBatchJob` in tests/unit/client/launcher_test.cpp. No real PBS or LSF was at hand.
 - **Rejected:** Telling starts apart by their tokens. The manual asks for a new token at each launch, so a correct script would be refused at its second save.
-- **Open:** A launcher's ranks descend from its daemons, and look the same in both starts: `requeued-pbs-ranks-count-as-their-first-try`.
+- **A second case:** A launcher's ranks descend from its daemons, and looked the same in both starts. "PBS changes no variable" was wrong: OpenPBS's source shows that it draws `PBS_JOBCOOKIE` on the first host at each start, and gives it to all tasks. It is a secret, so 32 bits of a digest now name the start. See `test_pbs_tells_the_ranks_of_two_starts_apart`.
+- **Open:** Ranks under LSF, or that get the job's ID without the cookie: `requeued-pbs-ranks-count-as-their-first-try`. Their environment and calls equal those of a correct second launch.

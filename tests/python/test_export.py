@@ -173,3 +173,14 @@ def test_a_disk_that_is_full_for_a_moment_fails_it(run: cairn.Run, tmp_path: Pat
         version.get_many = lambda keys: WhileFull()
         cairn.export(version, {str(path)!r})""", status=1)
     assert not path.exists()
+
+
+def test_links_and_empty_folders_become_groups(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    (tmp_path / "tree/plots/2d").mkdir(parents=True)
+    (tmp_path / "tree/plots/a").write_bytes(b"a")
+    (tmp_path / "tree/latest").symlink_to("plots/a")
+    subprocess.run(["cairn", "save", run.name, "1", tmp_path / "tree"], check=True)
+    cairn.export(run.open(1), path := tmp_path / f"out.{ending}")
+    blocks = opened(path)["blocks"]
+    assert sorted(blocks) == ["latest", "plots"] and sorted(blocks["plots"]) == ["2d", "a"]
+    assert blocks["latest"].attrs["cairn_link"] == "plots/a" and bytes(blocks["plots/a"][:]) == b"a"

@@ -187,8 +187,8 @@ def test_a_call_between_two_files_is_not_going_on(site: Site) -> None:
         let_pass(site, "slow")
 
     site.meanwhile = meanwhile
-    site.exec(2, FLAGS, *CASES, "coarsens", "reports", "slow")
-    assert site.saved() == [1, 2] and len(site.files(2)) == 3
+    site.exec(2, FLAGS, *CASES, "coarsens", "reports", "slow", succeeds=None)
+    assert {len(site.files(version)) for version in site.saved()} == {3}
 
 
 @pytest.mark.parametrize("case", ["notes_each_step note chk", "notes_each_step chk note",

@@ -156,6 +156,40 @@ def test_a_requeued_job_has_read_nothing(shared: Cluster, run: str, tmp_path: Pa
     shell(shared, f"{save} 3 --ranks 1; exit", 0, "timeout", "10m", "env", job, "PMI_RANK=0", "PMI_SIZE=1")
 
 
+def test_pbs_tells_the_ranks_of_two_starts_apart(shared: Cluster, run: str, tmp_path: Path) -> None:
+    save = f"cairn save {run} next {write(tmp_path, {'state': 10})} --ranks 1 --step"
+    job, rank = ["env", "PBS_JOBID=7.server"], ["PMI_RANK=0", "PMI_SIZE=1"]
+    shell(shared, f"{save} 1; exit", 0, *job, "PBS_JOBCOOKIE=FIRST")
+    shell(shared, f"{save} 2", 0, *job, *rank, "PBS_JOBCOOKIE=FIRST")
+    shell(shared, f"env -u PBS_JOBCOOKIE {save} 3; exit", 0, *job, "PBS_JOBCOOKIE=FIRST")
+    said = shell(shared, f"{save} 4", REFUSED, *job, *rank, "PBS_JOBCOOKIE=SECOND").err
+    assert "second history" in said and "FIRST" not in said
+
+
+@pytest.mark.parametrize("way_out", ["catches up", "mark", "restores", "trust"])
+def test_a_fresh_start_without_steps_prunes_no_longer_line(shared: Cluster, run: str, tmp_path: Path,
+                                                           way_out: str) -> None:
+    def save(job: str, *flags: str) -> None:
+        shared.run("save", run, "next", write(tmp_path / job, {"state": 10}), "--job", job, *flags)
+        shared.run("persist", run, "newest")
+
+    def kept() -> list[int]:
+        shared.run("prune", run, "--keep-last", 1)
+        return [one["version"] for one in shared.json("ls", run) if one["state"] == "persisted"]
+
+    save("real")
+    save("real")
+    if way_out == "restores":
+        shared.run("restore", run, "restart", tmp_path / "later", "--job", "later")
+    save("later", "--history", "trust" if way_out == "trust" else "check")
+    assert kept() == ([3] if way_out in ("restores", "trust") else [2, 3])
+    if way_out == "mark":
+        shared.run("mark", run, 2, "unfit")
+        assert kept() == [3]
+    save("later")
+    assert kept() == [4]
+
+
 def test_a_refusal_names_who_has_the_token_now(shared: Cluster, run: str) -> None:
     put(shared, run, 1, 10, "--job", "job", *issue(shared, "ada", run))
     writer = start_rank(shared, run, 2, 0, 2, *issue(shared, "bob", run))

@@ -48,6 +48,18 @@ def test_a_put_leaves_a_saved_folder_restorable(shared: Cluster, run: str, tmp_p
     cairn(shared, "restore", run, "restart", tmp_path / "copy")
 
 
+@pytest.mark.parametrize("files", [{}, {"input": 1}])
+def test_a_put_replaces_no_folder_that_holds_anything(shared: Cluster, run: str, tmp_path: Path,
+                                                      files: dict[str, int]) -> None:
+    (tmp_path / "tree/plots/2d").mkdir(parents=True)
+    cairn(shared, "save", run, 1, write(tmp_path / "tree", files))
+    shared.run("put", run, 2, block(shared, "notes/a", b"1"), block(shared, "plots/2d", b"2"), "--base", 1)
+    for key, base in ("plots", 1), ("notes", 2):
+        refused = shared.run("put", run, "next", block(shared, key, b"3"), "--base", base, code=None)
+        assert refused.code != 0 and "cannot be a file" in refused.err
+    cairn(shared, "restore", run, "restart", tmp_path / "copy")
+
+
 def test_no_link_leads_outside(shared: Cluster, run: str, tmp_path: Path) -> None:
     outside = write(tmp_path / "outside", {"file": b"safe"})
     tree = write(tmp_path / "tree", {name: b"new" for name in (

@@ -1,10 +1,11 @@
 """`cairn rm` deletes a batch job's run only once that job is known to have ended."""
 
+import json
 import os
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster
+from faults.cluster import BIN, Cluster, Command
 from support import INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, block, put
 from test_log import USER
 from trees import spawn
@@ -72,6 +73,17 @@ def test_the_job_need_not_have_saved_last(shared: Cluster, run: str, tmp_path: P
     if use != "put":
         site.call(JOB, use, "restart", tmp_path / "out" if use == "restore" else "state")
         site.save({})
+    assert "SLURM_JOB_ID=7" in site.remove(REFUSED)
+
+
+def test_a_program_need_only_have_opened_a_version(shared: Cluster, run: str, tmp_path: Path) -> None:
+    site = Site(shared, run, tmp_path, f"echo RUNNING {USER}")
+    site.save({})
+    program = Command([str(BIN / "cairn-load-client"), "120"], shared.env | JOB)
+    assert program.process.stdin
+    call = {"op": "open", "run": run, "version": 1, "rank": 0, "ranks": 1, "attempt": 0, "job": "program"}
+    program.process.stdin.write(json.dumps(call).encode())
+    program.finish()
     assert "SLURM_JOB_ID=7" in site.remove(REFUSED)
 
 

@@ -49,6 +49,9 @@ class _Hdf5:
         dataset.attrs.update(attributes)
         return dataset
 
+    def group(self, name: str) -> Any:
+        return self._file.require_group(name)
+
     def close(self) -> None:
         self._file.close()
 
@@ -72,7 +75,8 @@ class _Zarr:
         self._create = partial(zarr.create, **whole)
         self._open = zarr.open_array
         self._axes = AxisNames()
-        zarr.open_group(mode="w", **self._options).attrs.update(attributes)
+        self._root = zarr.open_group(mode="w", **self._options)
+        self._root.attrs.update(attributes)
 
     def create(self, name: str, bounds: Box, dtype: np.dtype[Any], tile: tuple[int, ...], fill: Any,
                **attributes: Any) -> Any:
@@ -82,6 +86,9 @@ class _Zarr:
             raise Invalid(f"this zarr cannot hold the records of {name!r}; export them as HDF5")
         array.attrs.update(attributes, _ARRAY_DIMENSIONS=self._axes.of(bounds))
         return array
+
+    def group(self, name: str) -> Any:
+        return self._root.require_group(name)
 
     def _reads_as(self, name: str, dtype: np.dtype[Any]) -> bool:
         """Zarr 3 turns a field that is an array into bytes, and cannot open nested records."""
@@ -185,13 +192,22 @@ def _write_blocks(output: _Output, version: Version, prefix: str) -> None:
     flush()
 
 
-def _attributes(version: Version) -> dict[str, Any]:
-    def text(given: str) -> str:
-        return re.sub("[\0\udc80-\udcff]", _escape, given)
+def _text(given: str) -> str:
+    return re.sub("[\0\udc80-\udcff]", _escape, given)
 
+
+def _write_links_and_folders(output: _Output, version: Version, prefix: str) -> None:
+    for name, target in version._native.links_and_folders():
+        if name and name.startswith(prefix):
+            group = output.group("blocks/" + _path_of(name, False))
+            if target:
+                group.attrs["cairn_link"] = _text(target)
+
+
+def _attributes(version: Version) -> dict[str, Any]:
     info = version.info
-    own = {"run": text(version._origin.run), "version": info.version, "step": info.step, "time": info.time}
-    return ({text(name): text(value) for name, value in info.attributes.items()}
+    own = {"run": _text(version._origin.run), "version": info.version, "step": info.step, "time": info.time}
+    return ({_text(name): _text(value) for name, value in info.attributes.items()}
             | {f"cairn_{name}": value for name, value in own.items() if value is not None})
 
 
@@ -231,6 +247,7 @@ def export(version: Version, path: str | os.PathLike[str], *, format: Literal["h
                 place = re.sub("^b(?=(locks|oxes)(/|$))", _escape, _path_of(name, name in folders))
                 _write_array(output, place, version.array(name))
             _write_blocks(output, version, prefix)
+            _write_links_and_folders(output, version, prefix)
         for written in Path(folder).rglob("*"):
             _sync(written)
         _check_free(path)

@@ -4,6 +4,7 @@
 #include "base/text.hpp"
 #include "classes.hpp"
 #include "client/cells/cell_map.hpp"
+#include "client/tree/saved_tree.hpp"
 #include "device.hpp"
 #include "view.hpp"
 
@@ -16,6 +17,19 @@ py::object stat(const VersionHandle& self, const py::iterable& given) {
   std::vector<std::string> keys;
   for (const py::handle key : given) keys.push_back(to_text(key, "a key"));
   return to_python(self.use([&](const Version& version) { return version.stat_many(keys); }));
+}
+
+/// A saved folder's symbolic links with their targets, and its folders with none.
+py::object links_and_folders(const VersionHandle& self) {
+  const auto tree = self.use([](const Version& version) {
+    return files::holds_tree(version) ? files::load_tree(version) : files::SavedTree();
+  });
+  py::list found;
+  for (const files::Entry& entry : tree.entries) {
+    if (entry.kind == files::Kind::symbolic_link || entry.kind == files::Kind::folder)
+      found.append(py::make_tuple(to_python(entry.path), to_python(entry.target)));
+  }
+  return found;
 }
 
 py::object list_page(const VersionHandle& self, py::handle start, py::handle last, std::size_t most) {
@@ -132,6 +146,7 @@ void define_version(py::module_& module) {
   define_class<VersionHandle>(module, "Version")
       .def("info", getter<&Version::info, Version>)
       .def("stat", stat)
+      .def("links_and_folders", links_and_folders)
       .def("list_page", list_page)
       .def("read", read)
       .def("read_into", read_into)

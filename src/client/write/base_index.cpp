@@ -44,6 +44,19 @@ const std::map<std::string, std::string, std::less<>>& BaseIndex::hard_links() {
   return hard_links_.emplace(std::move(links));
 }
 
+std::optional<std::string> BaseIndex::other_name_below(const std::string& start, const Erasures& erasures) {
+  hard_links();
+  for (auto name = listed_.lower_bound(start); name != listed_.end() && name->starts_with(start); ++name) {
+    if (!lists_dropped_ && !has_any_below(format::block_key(files::erased_key(*name)))) return *name;
+  }
+  const std::string prefix = format::block_key(start);
+  for (const auto entries = index().scan(prefix, format::prefix_end(prefix)); entries->next();) {
+    const auto name = format::block_named_by(entries->key());
+    if (name && !erasures.contains(entries->key())) return std::string(*name);
+  }
+  return std::nullopt;
+}
+
 bool BaseIndex::take_listed(std::string_view path) {
   if (lists_dropped_) return false;
   hard_links();

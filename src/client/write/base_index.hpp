@@ -5,6 +5,7 @@
 
 #include "client/context/context.hpp"
 #include "client/segments/segment_reader.hpp"
+#include "client/write/key_list.hpp"
 
 namespace cairn::client {
 
@@ -31,6 +32,10 @@ class BaseIndex {
 
   /// Its symbolic links, but for those that take_listed has taken.
   const std::set<std::string, std::less<>>& symbolic_links() { return hard_links(), symbolic_links_; }
+
+  bool lists_more_than_files() { return hard_links(), !listed_.empty(); }
+  /// A listed link or folder, or a block, whose path starts so and which the new version inherits.
+  std::optional<std::string> other_name_below(const std::string& start, const Erasures& erasures);
 
   /// Whether a list has a link or folder of that path, which shows unless it is hidden. True once for each
   /// path.

@@ -55,8 +55,7 @@ void copy_out(ByteView from, ByteSpan into) {
 
 PutQueue::PutQueue(Context& context, bool spools, std::stop_token stop)
     : context_(context),
-      // The best codec needs a box's variables together, as only the packer has them.
-      packs_(spools && context.options.effort != StoreOptions::Effort::best),
+      packs_(spools),
       memory_(context.intake_memory),
       batch_bytes_(context.batch_bytes),
       stop_(std::move(stop)),

@@ -34,6 +34,8 @@ void check_paths(BaseIndex& base, const KeyList::Keys& put, const Erasures& eras
         if (is_no_folder(*name)) refuse("it is the folder of " + quote(*name));
       }
     }
+    if (const auto name = base.other_name_below(below, erasures))
+      refuse("it is the folder of " + quote(*name));
   }
 }
 
@@ -45,7 +47,7 @@ void note_tree_changes(BaseIndex& base, KeyList& keys, Erasures& erasures, std::
   // A base that cannot be read at all fails the commit with a better reason.
   auto listed = attempt([&] { return &base.listed_files(); });
   if (!listed.ok() && listed.code() != Errc::unavailable) return;
-  if (listed.value()->empty()) return;
+  if (listed.value()->empty() && !base.lists_more_than_files()) return;
   check_hard_links(base, keys, erasures);
   check_paths(base, keys.all(), erasures);
   const std::chrono::nanoseconds now = std::chrono::system_clock::now().time_since_epoch();

@@ -494,7 +494,8 @@ void Writer::write(SegmentWriter& segments) {
   // for.
   context_.session.links.channel(seat_->standing().home, Lane::bulk_write)->open();
   Packer packer(context_, segments);
-  bool repacks = false;
+  // The best codec needs a box's variables together, as only the packer has them.
+  bool repacks = spools_ && context_.options.effort == StoreOptions::Effort::best;
   while (auto batch = intake_.take()) {
     // The puts guessed wrong: the caller waits, and the links leave time for a better codec.
     repacks |= spools_ && !in_background_ && context_.options.effort == StoreOptions::Effort::automatic &&
@@ -503,7 +504,11 @@ void Writer::write(SegmentWriter& segments) {
     if (drain_lags_ && in_background_) repacks |= packer.spare_the_drain();
     loans_.pass_on(batch->pieces, [&](std::span<Piece> pieces) {
       if (repacks) {
-        for (Piece& piece : pieces) packer.add(std::array{unpacked(std::move(piece))});
+        for (std::vector<Piece> raw; Piece & piece : pieces) {
+          raw.push_back(unpacked(std::move(piece)));
+          if (raw.size() == context_.crew.size() || &piece == &pieces.back())
+            packer.add(std::exchange(raw, {}));
+        }
       } else {
         packer.add(pieces, in_background_);
       }

@@ -101,7 +101,7 @@ def coarsens() -> None:
                 Path(f"chk.{step}.{WORLD.rank}.{block}").write_text("part")
             if reports_each and block == 0:
                 WORLD.Reduce(bytearray(1), bytearray(1))
-        for _ in range(0 if is_slow else 3 if reports_each else 1):
+        for _ in range(0 if is_slow and step == 2 else 3 if reports_each else 1):
             WORLD.Reduce(bytearray(1), bytearray(1))
         if WORLD.rank == 0:
             sign()
