@@ -2,9 +2,9 @@
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (REFUSED, MiB, Start, block, check, damage, info, largest, put, put_cold, start_rank,
-                     wait_state)
-from test_lost_packs import FLAGS, Folder, alone, check_alone, delete, packs, put_persisted
+from support import (REFUSED, UNAVAILABLE, MiB, Start, block, check, content, damage, drain_held, info,
+                     largest, put, put_cold, start_rank, wait_state)
+from test_lost_packs import FLAGS, Folder, alone, check_alone, delete, packs, put_persisted, wait_unhealthy
 
 
 @pytest.fixture
@@ -76,6 +76,36 @@ def test_wrong_bytes_in_a_base_have_all_that_its_heir_borrows_read(cluster: Clus
         damage(pack)
     cluster.run("verify", "r", 1, code=1)
     wait_state(cluster, "r", 2, "lost")
+
+
+def test_new_disks_in_turn_take_no_last_good_copy(cluster: Cluster) -> None:
+    put_persisted(cluster, 1, 8 * MiB)
+    damage(largest(packs(cluster)))
+    for node in range(3):
+        cluster.wipe(node)
+        cluster.up()
+        cluster.run("wait")
+    check_alone(cluster, 1, 8 * MiB)
+
+
+def test_a_draining_restart_point_shares_the_loss_of_its_base(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    lent = packs(cluster, "0-*")
+    cluster.set_archive("stream_rate=20kB/s")
+    cluster.run("put", "r", 2, block(cluster, "more", content("more", 2, 16 * MiB)), "--base", 1)
+    sent = cluster.set_archive()["bytes_written"]
+    wait_for("its drain to be well under way", lambda: cluster.set_archive()["bytes_written"] > sent + 20_000)
+    delete(lent)
+    cluster.run("persist", "r", 1, code=1)
+    wait_unhealthy(cluster, 2)
+
+
+def test_verify_takes_no_silent_node_for_damage(cluster: Cluster) -> None:
+    with drain_held(cluster):
+        put(cluster, "r", 1, 32 * MiB)
+        cluster.run("wait")
+        with cluster.paused((cluster.coordinator() + 1) % 4):
+            assert cluster.run("verify", "r", 1, "--timeout", "3s", code=None).code in (0, UNAVAILABLE)
 
 
 def test_nodes_that_retire_take_no_last_good_copy_with_them(start: Start) -> None:

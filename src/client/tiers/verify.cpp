@@ -21,8 +21,12 @@ struct Verifier {
     return [=, this] { finish(segment, shards().value(), archived); };
   }
 
-  void finish(const format::SegmentRef& segment, const protocol::ShardCounts& shards,
+  void finish(const format::SegmentRef& segment, protocol::ShardCounts shards,
               const std::function<Status()>& archived) {
+    for (Retry retry(context.patience()); !archived && shards.bad == 0 && !shards.doubt.ok();) {
+      retry.again(shards.doubt);
+      shards = call_owner<protocol::VerifyShards>(context, segment)().value();
+    }
     ++report.segments;
     report.bad_shards += shards.bad;
     if (shards.missing > 0) missing[segment.id.pack.txn] += shards.missing;

@@ -20,6 +20,7 @@ constexpr std::uint32_t failures_before_last_resort = 3;
 constexpr long most_retried = 16;
 // A try that was longer did more than fail.
 constexpr Millis longest_failure = 30s;
+constexpr Millis passing_fault = 10s;
 
 std::size_t stretches_for(std::uint64_t segments, std::size_t nodes) {
   return nodes * std::min(divide_up(segments, nodes * least_stretch_segments), most_stretches_per_node);
@@ -207,6 +208,13 @@ bool Spread::cannot_read(const ClusterMap& map) const {
   return std::ranges::any_of(lanes_, [&](const Lane& lane) {
     return lane.unread_before && lane.unread_without.size() > 1 &&
            std::ranges::none_of(lane.unread_without, [&](NodeId node) { return map.up(node); });
+  });
+}
+
+bool Spread::stands_still(Millis now) const {
+  return std::ranges::any_of(lanes_, [now](const Lane& lane) {
+    return lane.failed_elsewhere && lane.ended - lane.failing_since >= passing_fault &&
+           now - lane.ended < 2 * longest_failure;
   });
 }
 

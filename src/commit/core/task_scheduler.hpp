@@ -115,6 +115,8 @@ class Spread {
   bool fails() const { return failing_ != nullptr; }
   /// Whether a portion has failed on two nodes in a row, so that neither is to blame.
   bool keeps_failing() const { return std::ranges::any_of(lanes_, &Lane::failed_elsewhere); }
+  /// Whether one has done so for some seconds, and not long ago. A later try may be sound, and take hours.
+  bool stands_still(Millis now) const;
   /// Whether that is the latest failure of a portion that has not succeeded since.
   bool has_failed_with(Errc code) const {
     return std::ranges::any_of(lanes_, [code](const Lane& lane) { return lane.trouble.code == code; });

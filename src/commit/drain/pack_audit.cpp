@@ -25,6 +25,8 @@ constexpr std::size_t runs_per_round = 16;
 constexpr std::size_t versions_per_round = 16;
 constexpr std::uint64_t packs_per_sample = 1024;
 constexpr std::size_t most_suspects = 16;
+// After so many, nodes may go on restarting in turn, as they must in an outage.
+constexpr unsigned most_awaited_failures = 2;
 // A node that is down holds up a mend's verdict, and each try looks for every pack.
 constexpr Millis mend_rest_with_node_down = 5s;
 
@@ -67,6 +69,8 @@ void PackAudit::advance() {
   collect();
   check_fallbacks();
   review_losses();
+  check_exposed();
+  check_draining_heirs();
   for (auto next = wanted_.begin(); next != wanted_.end();) {
     const Record& record = ledger.at(*next++);
     if (!is_persisted(record)) {
@@ -153,6 +157,8 @@ std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
 
 void PackAudit::describe(Health& health) const {
   describe_archive_losses(state_.ledger, health);
+  health.versions_awaiting_repair += std::ranges::count_if(
+      exposed_, [](const auto& entry) { return entry.second.failures < most_awaited_failures; });
   std::size_t named = 0;
   for (const auto& [txn, check] : running_ | std::views::reverse) {
     if (!check.spread.fails()) continue;
@@ -214,7 +220,9 @@ void PackAudit::start(const Record& record, CheckTask task) {
   Places& taken = places_[{task.scope, task.mends}];
   ++taken.sound;
   ++taken.recent;
-  running_.emplace(record.txn, Check{task.scope, task.mends, std::move(spread), state_.now})
+  running_
+      .emplace(record.txn,
+               Check{task.scope, task.mends, std::move(spread), state_.now, task.only_of != TxnId::none})
       .first->second.spread.advance(state_.tasks, state_.now);
 }
 
@@ -223,6 +231,7 @@ void PackAudit::start_whole(const Record& record) {
   // mend waits until the log has taken the loss.
   if (record.loss && record.published < record.revision) return;
   CheckTask task{.mends = record.loss.has_value(), .reads = record.loss && record.loss->corrupt};
+  task.reads_exposed = exposed_.contains(record.txn);
   for (auto& [key, request] : requests_for(record.txn)) {
     task.reads |= request.reads && !request.outcome;
     task.reads_evicted |= request.reads_evicted && !request.outcome;
@@ -269,6 +278,53 @@ void PackAudit::review_losses() {
   for (const Record* record : only_buffered(state_.ledger)) {
     if (!record->draining_again()) wanted_.insert(record->txn);
   }
+}
+
+// New disks take persisted shards as surely as an eviction does, so the last to spare is followed by a
+// read-back.
+void PackAudit::check_exposed() {
+  const Ledger& ledger = state_.ledger;
+  const NodeSessions& roster = state_.roster;
+  const Millis before = emptied_;
+  if (std::exchange(exposed_upheavals_, roster.upheavals()) != roster.upheavals()) {
+    for (const NodeId node : roster.up_nodes()) emptied_ = std::max(emptied_, roster.facts(node).emptied);
+  }
+  for (auto run = ledger.runs().begin(); emptied_ > before && run != ledger.runs().end(); ++run) {
+    const Record* point = newest_fit(ledger, run->second, is_persisted);
+    if (point != nullptr &&
+        ledger.at(run->second.attempts.begin()->second.front()).times.decided < emptied_ &&
+        (point->base || point->times.decided < emptied_))
+      exposed_[point->txn] = {state_.random()};
+  }
+  const auto settle = [&](TxnId txn, Doubt& doubt) {
+    if (!ledger.at(txn).archived()) return true;
+    const auto checked = state_.now >= doubt.due ? outcome({.txn = txn, .call = doubt.call}) : std::nullopt;
+    if (checked && ++doubt.failures >= most_awaited_failures) doubt.due = state_.now + usual_rest;
+    return checked && (checked->ok() || archive::in_cold_storage(*checked));
+  };
+  for (auto entry = exposed_.begin(); entry != exposed_.end();)
+    entry = settle(entry->first, entry->second) ? exposed_.erase(entry) : std::next(entry);
+}
+
+// Its own check may be long past, or not come until its drain begins.
+void PackAudit::check_draining_heirs() {
+  const Ledger& ledger = state_.ledger;
+  for (const Event& event : state_.events) {
+    const auto* change = std::get_if<event::LossChanged>(&event);
+    if (change == nullptr || !change->record.loss || change->record.draining_again()) continue;
+    const Record* point = restart_point(ledger, ledger.run(change->record.run));
+    if (point == nullptr || !point->base) continue;
+    for (const TxnId lender : writers_of_loss(ledger, change->record)) {
+      if (ledger.at(lender).times.persisted > 0ms) doubted_loans_.emplace(point->txn, lender);
+    }
+  }
+  std::erase_if(doubted_loans_, [&](const auto& loan) {
+    const Record& heir = ledger.at(loan.first);
+    if (heir.state != State::committed || heir.loss) return true;
+    if (running_.contains(heir.txn) || !has_place(Scope::borrowed, false)) return false;
+    start(heir, {.scope = Scope::borrowed, .only_of = loan.second});
+    return true;
+  });
 }
 
 // Restart points come first. A purge by age takes the oldest first, so that does not wait for its turn.
@@ -362,7 +418,7 @@ void PackAudit::conclude(const Record& record, const Check& check) {
       if (record.loss && findings.lacking.empty()) wanted_.insert(record.txn);
       break;
     case Scope::borrowed:
-      borrowed_checked_.insert(record.txn);
+      if (!check.partial) borrowed_checked_.insert(record.txn);
       break;
     default:
       answer(record.txn, {});

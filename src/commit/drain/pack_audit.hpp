@@ -49,6 +49,7 @@ class PackAudit {
     bool mends;
     Spread spread;
     Millis began;
+    bool partial;  ///< Only for the packs of one lender.
   };
   /// How many checks of a kind are under way without a failure, and how many of those began a moment ago.
   struct Places {
@@ -68,6 +69,7 @@ class PackAudit {
     std::uint64_t call = 0;
     bool alone = false;
     Millis due{0};
+    unsigned failures = 0;
   };
   using Requests = std::map<std::pair<TxnId, std::uint64_t>, Request>;
 
@@ -83,6 +85,8 @@ class PackAudit {
   void start_samples();
   void choose_samples();
   void review_losses();
+  void check_exposed();
+  void check_draining_heirs();
   void collect();
   void check_fallbacks();
   void conclude(const Record& record, const Check& check);
@@ -100,6 +104,12 @@ class PackAudit {
   std::map<std::string, Doubt> doubts_;  ///< Runs whose rule waits for a check.
   std::map<TxnId, bool> just_whole_;     ///< With whether what has been evicted was read.
   std::set<std::string> checked_runs_;
+
+  std::map<TxnId, Doubt> exposed_;  ///< Restart points that may have lost shards, which nothing rebuilds.
+  Millis emptied_{0};               ///< The latest of the nodes', when those were chosen.
+  std::uint64_t exposed_upheavals_ = 0;
+  std::set<std::pair<TxnId, TxnId>>
+      doubted_loans_;  ///< Unpersisted restart points, and lenders that have lost packs.
 
   std::deque<TxnId> to_sample_;
   std::size_t failing_samples_ = 0;

@@ -69,8 +69,8 @@ std::set<TxnId> ReadBacks::owed() const {
 }
 
 bool ReadBacks::any_fails() const {
-  return std::ranges::any_of(reads_, [](const auto& entry) {
-    return !entry.second.good_until && entry.second.spread.keeps_failing();
+  return std::ranges::any_of(reads_, [this](const auto& entry) {
+    return !entry.second.good_until && entry.second.spread.stands_still(state_.now);
   });
 }
 

@@ -175,6 +175,9 @@ commit::NodeFacts OutcomeHandler::facts() {
                           commit::notes_to_check(testimonies_),
                           damage_.committed};
   facts.wall = std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch());
+  if (capacity_bytes_ ? usage.capacity_bytes < *capacity_bytes_ : usage.txns.empty()) emptied_ = facts.wall;
+  capacity_bytes_ = usage.capacity_bytes;
+  facts.emptied = emptied_;
   facts.evicting = guard_.evicting();
   facts.evicting.free_bytes = usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
   // What it would take with it goes as in any eviction, after a look in the archive.

@@ -58,6 +58,8 @@ class OutcomeHandler {
   std::set<TxnId> in_lineage_;
   std::set<TxnId> dropping_;
   bool eviction_due_ = false;
+  std::optional<std::uint64_t> capacity_bytes_;  ///< In the last facts.
+  Millis emptied_{0};
   DamageCount damage_;
   RepairBacklog arrears_{node_};
   Pool chores_{1};

@@ -52,6 +52,7 @@ ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
   for (auto& [index, reply] : replies) {
     Result<Buffer> shard = reply.get();
     ++(shard.ok() ? counts.good : shard.code() == Errc::corrupt ? counts.bad : counts.missing);
+    if (shard.code() == Errc::unavailable) counts.doubt = shard.failure();
     if (shard.ok()) held[index] = std::move(shard.value());
   }
   if (counts.good < segment.placement.data_shards()) return counts;
@@ -59,7 +60,7 @@ ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
   const std::vector<Buffer> right = format::correct(segment, held);
   // Too many are wrong to tell which, or their writer was.
   if (right.empty() || !decodes(segment, right))
-    return {.bad = counts.bad + counts.good, .missing = counts.missing};
+    return {.bad = counts.bad + counts.good, .missing = counts.missing, .doubt = counts.doubt};
   for (std::uint32_t index = 0; index < held.size(); ++index) {
     if (held[index].empty() || text_of(held[index]) == text_of(right[index])) continue;
     --counts.good;

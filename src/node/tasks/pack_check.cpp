@@ -87,8 +87,12 @@ class PackChecker::Work {
     } else if (!succeeds([&] { needed = list_needed(); })) {
       return index_is_lost();
     }
-    if (task_.reads_evicted)
-      evicted_ = unbuffered(needed, node().links().map(), &client::Survey::Finding::readable);
+    if (const auto map = node().links().map(); task_.reads_evicted || task_.reads_exposed) {
+      evicted_ = unbuffered(needed, map, [&](const client::Survey::Finding& finding) {
+        if (!finding.readable()) return !task_.reads_evicted;
+        return !task_.reads_exposed || finding.copy || safe_holding(*map, finding).has_value();
+      });
+    }
     std::map<TxnId, Packs> lacking = find_lacking(needed);
     for (auto& [owner, packs] : lacking) {
       if (task_.mends) mend(owner, packs);

@@ -105,6 +105,26 @@ TEST_F(DrainLanes, ARunThatKeepsFailingDoesNotStartItsWholeBacklog) {
   EXPECT_LT(started.size(), 16);
 }
 
+TEST_F(DrainLanes, OneRunThatCannotDrainIsAFaultWhileOthersMove) {
+  end(commit("bad", 50 * MiB), {Errc::refused, "denied"});
+  for (int second = 1; second <= 12; ++second) {
+    facts[0].archived_bytes += KiB;
+    pass(1s);
+    if (second % 6 == 0) {
+      EXPECT_EQ(ask(query::Health{}).health.archive_fails, second > 10);
+    }
+  }
+}
+
+TEST_F(DrainLanes, AFailoverDoesNotHideAnOutage) {
+  for (const bool answers : {true, false}) {
+    log_answers = answers;
+    fail_over();
+    pass(1500ms);
+    EXPECT_NE(ask(query::Health{}).health.archive_fails, answers);
+  }
+}
+
 TEST_F(DrainLanes, AHundredUnreadableVersionsArePassed) {
   for (int run = 0; run < 100; ++run)
     end(commit(fmt::format("member-{}", run), KiB), {Errc::lost, "too few shards"});
