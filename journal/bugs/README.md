@@ -317,6 +317,12 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [An old read-back let the last good copy go](stale-read-back-clears-an-eviction.md)
 - [`persist` said True although its own check had failed](persist-passes-over-a-failed-check.md)
 - [A staged heir that needs part of a lost pack was never safe again](staged-heir-cannot-drain-again.md)
+- [New disks in turn took the last good copy of a restart point](new-disks-take-the-last-good-copy.md)
+- [Status missed one run that could not drain, and an outage after a failover](healthy-while-part-stands-still.md)
+- [A draining restart point did not share its base's loss](draining-heir-misses-its-bases-loss.md)
+- [`verify` called a version damaged when a node paused](verify-takes-silence-for-damage.md)
+- [`stage` exited 5 while a read-back was making its room](stage-is-full-during-a-read-back.md)
+- [`reuse` tied versions to lenders that it should not have](reuse-ties-versions-too-closely.md)
 - [A cluster was healthy while the archive gave its log but no pack](healthy-while-no-pack-answers.md)
 - [Enough failing mends or drains stopped all others](failing-work-keeps-its-place.md)
 - [One object that answered 500, or hung, stopped a run or all of them](one-bad-object-stops-the-drain.md)

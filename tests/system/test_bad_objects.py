@@ -40,3 +40,15 @@ def test_a_bad_copy_of_a_record_stops_no_entry(cluster: Cluster, relay: Relay) -
     save(cluster, 2, MiB)
     wait_for("the sweep", lambda: not any(first.glob("*")))
     save(cluster, 3, MiB)
+
+
+def test_nor_does_one_that_cannot_be_rewritten(cluster: Cluster, relay: Relay) -> None:
+    relay.serve(*NODES)
+    first = save(cluster, 1, MiB)
+    relay.bad_methods, relay.bad_answer = {b"PUT"}, (b"403 Forbidden", b"AccessDenied")
+    relay.spoil(cluster.dir / "archive/cairn/copies" / first.name)
+    assert "would be lost" in cluster.run("mark", "r", 1, "pinned").err
+    save(cluster, 2, MiB)
+    cluster.wait_status("the cause", lambda now: "the copy of its record" in str(now["problems"]))
+    relay.bad.clear()
+    cluster.run("persist", "r", 1)

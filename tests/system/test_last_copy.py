@@ -20,6 +20,16 @@ def test_a_restart_point_is_read_back_before_writers_evict_it(cluster: Cluster) 
     check_alone(cluster, 1, 16 * MiB)
 
 
+def test_stage_waits_for_a_slow_read_back(cluster: Cluster) -> None:
+    put_cold(cluster, "cold", 1, 20 * MiB)
+    put_persisted(cluster, 1, 56 * MiB)
+    cluster.set_archive("rate=8MB/s")
+    cluster.run("stage", "cold", 1)
+    assert cluster.set_archive("rate=0")["bytes_read"] > 56 * MiB
+    cluster.set_archive("outage=1")
+    check(cluster, "cold", 1, 20 * MiB)
+
+
 def test_so_is_what_it_borrows_before_an_order_evicts_that(cluster: Cluster) -> None:
     folder = Folder(cluster, evict=False)
     damage(largest(folder.first_packs))
@@ -93,8 +103,8 @@ def test_a_draining_restart_point_shares_the_loss_of_its_base(cluster: Cluster) 
     lent = packs(cluster, "0-*")
     cluster.set_archive("stream_rate=20kB/s")
     cluster.run("put", "r", 2, block(cluster, "more", content("more", 2, 16 * MiB)), "--base", 1)
-    sent = cluster.set_archive()["bytes_written"]
-    wait_for("its drain to be well under way", lambda: cluster.set_archive()["bytes_written"] > sent + 20_000)
+    sent = cluster.set_archive("rate=0")["bytes_written"]
+    wait_for("its drain", lambda: cluster.set_archive("rate=0")["bytes_written"] > sent + 20_000)
     delete(lent)
     cluster.run("persist", "r", 1, code=1)
     wait_unhealthy(cluster, 2)

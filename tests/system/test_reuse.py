@@ -7,7 +7,8 @@ import pytest
 
 from faults.client import Job
 from faults.cluster import Cluster, wait_for
-from support import KiB, MiB, Start, commit, digests, drain_held, file_sizes, job_of, members, succeed
+from support import (KiB, MiB, Start, commit, digests, drain_held, file_sizes, job_of, members, shard_files,
+                     succeed)
 from test_lost_base import replace_three_disks_in_turn
 
 
@@ -40,6 +41,36 @@ def test_a_prune_keeps_what_is_referred_to_and_no_longer(start: Start, tmp_path:
     cluster.up(code=None)
     cluster.run("recover", "--yes")
     assert digests(cluster, "r", 6) == saved[-1][0]
+
+
+def test_the_limit_holds_if_each_version_begins_before_the_last_commits(cluster: Cluster) -> None:
+    row = ""
+    with job_of(cluster, "r", 1) as job:
+        for version in range(1, 10):
+            succeed(job.step("begin", version=version, reuse=2))
+            succeed(job.step("put", version=version, sizes={"static": MiB}))
+            if version > 1:
+                row += "x" if succeed(commit(job, version - 1))[0]["reused_bytes"] else " "
+    assert max(map(len, row.split())) == 2
+
+
+def test_a_version_that_reuses_nothing_passes_one_that_cannot_be_read(start: Start) -> None:
+    cluster = start("--nodes", 4)
+
+    def save_one(job: Job, version: int, key: str) -> None:
+        succeed(job.step("begin", version=version, reuse=2))
+        succeed(job.step("put", version=version, sizes={key: version * MiB}))
+        assert succeed(commit(job, version))[0]["reused_bytes"] == 0
+
+    with drain_held(cluster), job_of(cluster, "r", 1) as job:
+        save_one(job, 1, "first")
+        first = [file for node in range(4) for file in shard_files(cluster, node)]
+        save_one(job, 2, "second")
+        cluster.kill(*range(4))
+        for file in first:
+            file.unlink()
+    cluster.up("--timeout", "1s", code=None)
+    cluster.run("persist", "r", 2)
 
 
 def test_what_is_referred_to_is_repaired_before_it_has_drained(cluster: Cluster) -> None:

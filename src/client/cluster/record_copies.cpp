@@ -45,7 +45,8 @@ bool is_full(archive::Archive& archive, const archive::Patience& patience) {
 std::string record_copy_name(TxnId txn) { return fmt::format("copies/{:016x}", number_of(txn)); }
 
 void write_record_copies(archive::Archive& archive, Incarnation incarnation,
-                         const commit::LogPayload& payload, const archive::Patience& patience) {
+                         const commit::LogPayload& payload, const archive::Patience& patience,
+                         std::map<TxnId, std::string>* stale) {
   std::vector<commit::Record> fresh;
   std::ranges::copy_if(payload.records, std::back_inserter(fresh), [&](const commit::Record& record) {
     // A sweep may be deleting the copy of one that is buried.
@@ -54,6 +55,7 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
   });
   std::mutex mutex;
   Status unwritten;
+  std::map<TxnId, std::string> causes;
   side_by_side(fresh.size(), [&](std::size_t item) {
     const TxnId txn = fresh[item].txn;
     const archive::LogEntry copy{incarnation,
@@ -68,9 +70,12 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
     if (const auto rewritten = attempt([&] { archive.put(name, {bytes}, patience); }); !rewritten.ok()) {
       const std::lock_guard lock(mutex);
       unwritten = rewritten.failure();
+      causes[txn] = unwritten.message;
     }
   });
-  if (!unwritten.ok() && !is_full(archive, patience)) raise(unwritten);
+  if (unwritten.ok() || is_full(archive, patience)) return;
+  if (stale == nullptr) raise(unwritten);
+  *stale = std::move(causes);
 }
 
 commit::Unlogged find_unlogged(archive::Archive& archive, const commit::Settled& settled,

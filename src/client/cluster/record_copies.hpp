@@ -11,8 +11,10 @@ namespace cairn::client {
 std::string record_copy_name(TxnId txn);
 
 /// Call it once the log has the payload, since a copy with no entry shows that the log has lost one.
+/// Given `stale`, it does not throw for a copy that it cannot rewrite, but puts the cause there.
 void write_record_copies(archive::Archive& archive, Incarnation incarnation,
-                         const commit::LogPayload& payload, const archive::Patience& patience);
+                         const commit::LogPayload& payload, const archive::Patience& patience,
+                         std::map<TxnId, std::string>* stale = nullptr);
 
 /// Looks at the folders of packs of the versions that are not settled.
 commit::Unlogged find_unlogged(archive::Archive& archive, const commit::Settled& settled,

@@ -1,4 +1,6 @@
 // Moves a persisted version out of the buffer, or back in.
+#include <thread>
+
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
 #include "client/tiers/walk.hpp"
@@ -39,6 +41,18 @@ std::uint64_t stage_lacking(Context& context, const commit::Record& record) {
   return fetched;
 }
 
+// Nodes let no staged copy wait for a slow eviction, so the order does.
+std::uint64_t stage_once_there_is_room(Context& context, const commit::Record& record) {
+  const auto reads_back = [&] { return context.ask(commit::query::Health{}).health.reads_back; };
+  for (int spare_tries = 1;; --spare_tries) {
+    auto fetched = attempt([&] { return stage_lacking(context, record); });
+    if (fetched.code() != Errc::buffer_full) return fetched.value();
+    // The nodes take a moment to hear of a read's start, or of its end.
+    while (std::this_thread::sleep_for(500ms), reads_back()) spare_tries = 3;
+    if (spare_tries == 0) raise(fetched.failure());
+  }
+}
+
 }  // namespace
 
 void evict(Context& context, const commit::Record& record) {
@@ -61,7 +75,7 @@ void evict(Context& context, const commit::Record& record) {
 void stage(Context& context, const commit::Record& record) {
   context.session.require_cluster("staging");
   std::uint64_t before = 0;
-  for (int pass = 1; const std::uint64_t fetched = stage_lacking(context, record); ++pass) {
+  for (int pass = 1; const std::uint64_t fetched = stage_once_there_is_room(context, record); ++pass) {
     if (fetched >= std::exchange(before, fetched) && pass >= least_passes) {
       fail(Errc::buffer_full,
            "{} cannot be staged: it does not fit in the buffer beside the unpersisted data",

@@ -74,6 +74,12 @@ bool ReadBacks::any_fails() const {
   });
 }
 
+bool ReadBacks::any_advances() const {
+  return std::ranges::any_of(reads_, [](const auto& entry) {
+    return !entry.second.good_until && !entry.second.spread.keeps_failing();
+  });
+}
+
 bool ReadBacks::is_slow(TxnId txn) const {
   const auto read = reads_.find(txn);
   return read != reads_.end() && !read->second.good_until && state_.now - read->second.began > slow_after;

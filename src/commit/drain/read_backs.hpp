@@ -21,6 +21,7 @@ class ReadBacks {
   /// read will not count any more when that writer is back.
   std::set<TxnId> owed() const;
   bool any_fails() const;
+  bool any_advances() const;
   /// Whether others should be evicted first.
   bool is_slow(TxnId txn) const;
   /// See EvictionLeases::collect.

@@ -11,7 +11,11 @@ inline std::optional<Base> choose_lender(const Ledger& ledger, const Report& rep
   const auto& readable = ledger.run(report.run).readable;
   if (readable.empty()) return std::nullopt;
   const Record& last = ledger.at(readable.rbegin()->second);
-  const std::uint32_t depth = last.base ? last.base->lenders : 0;
+  std::uint32_t depth = last.base ? last.base->lenders : 0;
+  // Those that are still open will come between the two.
+  for (const auto& [version, txn] : ledger.run(report.run).open) {
+    if (const auto& base = ledger.at(txn).base) depth = std::max(depth, base->lenders);
+  }
   if (depth >= report.writing->options.reuse || last.job != report.job || last.unfit || last.loss ||
       last.inherits())
     return std::nullopt;

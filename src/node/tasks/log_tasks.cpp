@@ -287,8 +287,9 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   if (result.superseded) return result;
   if (known.reserved > task.incarnation)
     archive::renew_reservation(archive, known.reserved, result.position - 1, patience);
-  write_with_reserve(archive, task, patience,
-                     [&] { client::write_record_copies(archive, task.incarnation, task.payload, patience); });
+  write_with_reserve(archive, task, patience, [&] {
+    client::write_record_copies(archive, task.incarnation, task.payload, patience, &result.stale_copies);
+  });
   if (beside) own_head.get().value();
   return result;
 }
