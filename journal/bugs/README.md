@@ -227,6 +227,14 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## The archive, eviction and pruning
 
+- [Readers took a restart point's room, and the next checkpoint's](readers-take-a-restarts-room.md)
+- [Deleting the last run removed `data/`](freeing-removes-the-data-folder.md)
+- [A deleted run kept its lost version's packs](deleted-run-keeps-its-lost-packs.md)
+- [A kept version that could not be read stopped all freeing in its chain](kept-base-stops-all-freeing.md)
+- [A prune on a full archive exited 0 and freed nothing](reserve-serves-one-prune.md)
+- [Reads failed where one node could find packs but not read them](one-node-cannot-read-packs.md)
+- [An archive that answered after 12 s persisted nothing](late-answers-stop-persisting.md)
+- [One node's hung mount stopped the drain and cold reads](hung-mount-stops-the-drain.md)
 - [A small read of the archive alone needed gigabytes of address space](archive-reader-needs-64-threads.md)
 - [A version was acknowledged on a base whose packs were gone](base-on-unseen-purge-is-acknowledged.md)
 - [A commit waited an hour for a base with no index](base-without-an-index-stalls-the-commit.md)

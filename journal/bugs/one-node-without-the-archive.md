@@ -13,4 +13,4 @@ at once for all work in the archive, and status names it (`ArchiveWatch`). That 
 
 **Cost.** A `HEAD` at each start, and one a second while fetches are slow or fail. A silent link is found after about 9 s.
 
-**Not covered.** A directory whose calls hang on one host. The look hangs with them.
+**Not covered then.** [A directory whose calls hang on one host](hung-mount-stops-the-drain.md).

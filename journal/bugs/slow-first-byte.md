@@ -8,4 +8,4 @@
 
 **Test.** `test_a_reader_with_time_outwaits_a_slow_archive` in tests/system/test_archive_reach.py.
 
-**Not covered.** The drain and the log still give each request 10 s without progress.
+**Not covered then.** [The drain and the log](late-answers-stop-persisting.md).

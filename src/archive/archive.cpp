@@ -24,6 +24,14 @@ std::optional<Buffer> Archive::get_range(const std::string& name, std::uint64_t 
   return read_range(name, {offset, length, memory}, patience) ? std::optional(bytes) : std::nullopt;
 }
 
+Patience Archive::telling_failures(const std::string& name, const std::span<const Range>& left,
+                                   Patience patience) const {
+  patience.on_failed_try = [this, &name, &left] {
+    if (on_failed_read && !left.empty()) on_failed_read(name, left.front().offset);
+  };
+  return patience;
+}
+
 std::vector<std::string> Archive::list_after(const std::string& prefix, const std::string& after,
                                              const Patience& patience) {
   std::vector<std::string> names = list(prefix, patience);

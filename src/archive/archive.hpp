@@ -25,13 +25,24 @@ constexpr std::uint64_t unseen_bytes = 256 * KiB;
 /// So many bytes of an answer may be only an error's text, which is no progress.
 constexpr std::uint64_t longest_error_bytes = 4 * KiB;
 
+/// For a request that no user has given a time limit.
+constexpr Millis usual_patience = 20s;
+
 /// Bounds one operation, its retries included.
 struct Patience {
-  Millis without_progress = 20s;  ///< A slow transfer that keeps moving is never cut.
+  Millis without_progress = usual_patience;  ///< A slow transfer that keeps moving is never cut.
   std::stop_token stop;
   std::function<void(std::uint64_t bytes)>
       on_progress;  ///< Is told whenever a try gets further than any before.
+  std::function<void()> on_failed_try;
+  bool of_task = false;
 };
+
+/// For all of the cluster's own work, which another node can take over. Failures are retried for only half of
+/// the time, and a write that gets no answer is tried once more, for three times as long.
+inline Patience task_patience(std::stop_token stop, std::function<void(std::uint64_t)> on_progress = {}) {
+  return {.stop = std::move(stop), .on_progress = std::move(on_progress), .of_task = true};
+}
 
 /// Some bytes of an object, and where they are to go.
 struct Range {
@@ -51,9 +62,10 @@ struct Counters {
   std::atomic<std::uint64_t> bytes_sent = 0;
 };
 
-/// All methods block, and are safe on many threads. They retry what may pass, then throw Unavailable, or
-/// Refused for bad credentials or a missing bucket or directory. Absence is reported only when the
-/// archive itself said that this object is not there. Names are made of [a-z0-9._-] and slashes.
+/// All methods block, and are safe on many threads. A write that has failed may still land. They retry what
+/// may pass, then throw Unavailable, or Refused for bad credentials or a missing bucket or directory. Absence
+/// is reported only when the archive itself said that this object is not there. Names are made of [a-z0-9._-]
+/// and slashes.
 ///
 /// A directory is an archive only while it holds some of a log (see initialise_log). Without that it may be
 /// an empty mount point, so everything but creating the first entry throws Refused.
@@ -118,6 +130,13 @@ class Archive {
   void remove(const std::string& name, const Patience& patience) { remove_all({name}, patience); }
 
   Counters counters;
+  /// Is told of each failed try to read a range. Set it before the first.
+  std::function<void(const std::string& name, std::uint64_t offset)> on_failed_read;
+
+ protected:
+  /// For read_ranges, which keeps in `left` the ranges that it has not filled.
+  Patience telling_failures(const std::string& name, const std::span<const Range>& left,
+                            Patience patience) const;
 };
 
 constexpr std::string_view cold_storage_words = "the object has been moved to cold storage";

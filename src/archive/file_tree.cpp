@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <map>
 
+#include "archive/call_thread.hpp"
 #include "archive/names.hpp"
 #include "base/crc32c.hpp"
 #include "base/file_rights.hpp"
@@ -34,6 +35,7 @@ void check(bool succeeded, std::string_view action, const std::filesystem::path&
            std::string_view name = {}) {
   const int number = errno;
   if (!succeeded) fail_on(action, name.empty() ? root : root / name, number);
+  CallThread::answered();
 }
 
 bool nothing_there() { return errno == ENOENT || errno == ENOTDIR; }
@@ -44,7 +46,7 @@ std::vector<std::pair<std::string, int>> entries_of(const Descriptor& opened,
                                                     std::string_view folder) {
   dirent** found = nullptr;
   const int count = ::scandirat(opened.get(), ".", &found, nullptr, nullptr);
-  check(count >= 0 || nothing_there(), "list", root, folder);
+  if (count < 0) check(nothing_there(), "list", root, folder);
   std::vector<std::pair<std::string, int>> entries;
   for (int i = 0; i < count; ++i) {
     const std::string leaf = found[i]->d_name;
@@ -52,6 +54,7 @@ std::vector<std::pair<std::string, int>> entries_of(const Descriptor& opened,
     std::free(found[i]);
   }
   std::free(static_cast<void*>(found));
+  CallThread::answered();
   return entries;
 }
 
@@ -69,6 +72,7 @@ const std::string& own_uploads_folder() {
 
 std::optional<ObjectFile> ObjectFile::try_open(std::filesystem::path path) {
   Descriptor file(::openat(AT_FDCWD, path.c_str(), O_RDONLY | O_CLOEXEC));
+  CallThread::answered();
   struct stat status{};
   if (!file || ::fstat(file.get(), &status) != 0 || !S_ISREG(status.st_mode)) return std::nullopt;
   return ObjectFile{std::move(file), static_cast<std::uint64_t>(status.st_size), std::move(path)};
@@ -232,9 +236,10 @@ void FileTree::remove(const std::vector<std::string>& names) const {
   }
 }
 
-// An upload that loses its folder to this fails, and is tried again.
+// An upload that loses its folder to this fails, and is tried again. The packs' folder may have a striping.
 void FileTree::remove_if_empty(std::string folder) const {
-  while (!folder.empty() && ::unlinkat(root_.get(), folder.c_str(), AT_REMOVEDIR) == 0)
+  while (!folder.empty() && folder != packs_prefix &&
+         ::unlinkat(root_.get(), folder.c_str(), AT_REMOVEDIR) == 0)
     folder = folder_of(folder.substr(0, folder.size() - 1));
 }
 
@@ -278,8 +283,11 @@ Descriptor FileTree::open_if_there(const std::string& name, int flags) const {
   if (Descriptor opened = open()) return opened;
   // Another host may have made it, or a folder above it, since this one last looked.
   refresh_folder(root_.get());
-  for (auto slash = name.find('/'); slash != std::string::npos; slash = name.find('/', slash + 1))
+  for (auto slash = name.find('/'); slash != std::string::npos; slash = name.find('/', slash + 1)) {
+    CallThread::answered();
     refresh_folder(root_.get(), name.substr(0, slash));
+  }
+  CallThread::answered();
   return open();
 }
 

@@ -106,6 +106,7 @@ class Exchange {
 
       effort.check_stop();
       const Millis left = until(effort.stalls_at(std::min<std::uint64_t>(sent, unseen_bytes)));
+      if (left == 0ms && sent > 0) effort.write_is_late();
       if (left == 0ms) fail(Errc::unavailable, "{} {}: no answer in time", request_.method, request_.url);
       curl_multi_poll(multi_, nullptr, 0, static_cast<int>(std::min<Millis>(left, 1s).count()), nullptr);
     }

@@ -49,8 +49,16 @@ void Retrier::delivered() {
 
 Instant Retrier::stalls_at(std::uint64_t buffered_bytes) const {
   constexpr std::uint64_t slowest_bytes_per_ms = 8;
-  const Millis allowance(buffered_bytes / slowest_bytes_per_ms);
+  const Millis allowance =
+      std::min(Millis(buffered_bytes / slowest_bytes_per_ms), std::max(usual_patience - patience(), 0ms));
   return try_deadline_ + std::min<Instant::duration>(allowance, Instant::max() - try_deadline_);
+}
+
+void Retrier::write_is_late() {
+  if (!patience_.of_task || was_late_) return;
+  was_late_ = true;
+  patience_.without_progress *= 3;
+  deadline_ = after(patience());
 }
 
 void Retrier::take_back() {
@@ -65,6 +73,7 @@ bool Retrier::pause(const Unavailable& error) {
   // A try that the deadline cut off before it moved says less about the cause than the one before it.
   const bool cut_off = try_bytes_ == 0 && Clock::now() >= deadline_;
   if (last_failure_.ok() || !cut_off) last_failure_ = {Errc::unavailable, error.what()};
+  if (patience_.on_failed_try) patience_.on_failed_try();
 
   // Random, so that the nodes do not all come back at once.
   const Millis wait(random_u64() % longest_pause_.count() + 1);
@@ -74,7 +83,7 @@ bool Retrier::pause(const Unavailable& error) {
   if (tally_ != nullptr) uploading_.emplace(Way::archive_write);
   try_bytes_ = 0;
   try_deadline_ = deadline_;
-  return Clock::now() < deadline_;
+  return Clock::now() < deadline_ - (patience_.of_task ? patience() / 2 : 0ms);
 }
 
 }  // namespace cairn::archive

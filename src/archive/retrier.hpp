@@ -40,8 +40,11 @@ class Retrier {
   /// The try goes on to its next request, which gets the whole patience.
   void renew() { try_deadline_ = after(patience_.without_progress); }
   /// When the current try counts as stalled, unless it moves again. Bytes that have left but may not have
-  /// arrived get the time that they need on a very slow link.
+  /// arrived get the time that they need on a very slow link, within the usual patience.
   Instant stalls_at(std::uint64_t buffered_bytes) const;
+  /// The current try is about to fail for want of an answer to a write.
+  void write_is_late();
+  Millis patience() const { return patience_.without_progress; }
   const std::stop_token& stop() const { return patience_.stop; }
   /// Throws Unavailable if the caller has asked to stop.
   void check_stop() const;
@@ -59,6 +62,7 @@ class Retrier {
   std::uint64_t try_bytes_ = 0;
   std::uint64_t best_bytes_ = 0;
   Millis longest_pause_ = 10ms;
+  bool was_late_ = false;
   Status last_failure_;
 };
 

@@ -207,7 +207,7 @@ class S3Archive final : public Archive {
       if (size) check_range(name, *size, ranges.back().offset, ranges.back().length);
       return size.has_value();
     }
-    Retrier effort(patience);
+    Retrier effort(telling_failures(name, ranges, patience));
     return effort.persevere([&] { return ranges.empty() || try_get_ranges(name, ranges, effort); });
   }
 

@@ -324,6 +324,7 @@ Usage DiskSet::usage() const {
     sum.capacity_bytes += part.capacity_bytes;
     sum.used_bytes += part.used_bytes;
     sum.pinned_bytes += part.pinned_bytes;
+    sum.claimed_bytes += part.claimed_bytes;
     sum.out_of_space |= part.out_of_space;
     if (!part.out_of_space)
       free_bytes += part.capacity_bytes - std::min(part.capacity_bytes, part.pinned_bytes);
@@ -343,6 +344,10 @@ void DiskSet::allow_eviction(TxnId txn, std::uint64_t age) {
 
 void DiskSet::keep(const std::set<TxnId>& txns) {
   for (const auto& disk : disks_) disk->keep(txns);
+}
+
+void DiskSet::spare_from_readers(const std::set<TxnId>& txns) {
+  for (const auto& disk : disks_) disk->spare_from_readers(txns);
 }
 
 void DiskSet::evict_last(const std::map<TxnId, bool>& txns) {

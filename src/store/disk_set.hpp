@@ -47,6 +47,7 @@ class DiskSet {
   std::optional<Room> room() const;
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(const std::set<TxnId>& txns);
+  void spare_from_readers(const std::set<TxnId>& txns);
   void evict_last(const std::map<TxnId, bool>& txns);
   void guard_evictions(const EvictionCheck& may_evict);
   void resume_puts();

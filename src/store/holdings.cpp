@@ -210,6 +210,17 @@ std::uint64_t Holdings::pinned_bytes() const {
   return bytes;
 }
 
+std::uint64_t Holdings::claimed_bytes() const {
+  const std::set<TxnId> in_use = staged_in_use();
+  std::uint64_t bytes = 0;
+  for (const auto& [id, txn] : txns_) {
+    const bool stays = kept_.contains(id) || spared_.contains(id);
+    if (stays || !txn.age) bytes += txn.shards.charge;
+    if (stays || in_use.contains(id)) bytes += txn.staged.charge;
+  }
+  return bytes;
+}
+
 std::uint64_t Holdings::immovable_bytes(const format::ShardId& incoming) const {
   const TxnId id = incoming.segment.pack.txn;
   const Txn* own = is_staged(incoming) && !kept_.contains(id) ? find_txn(id) : nullptr;
@@ -231,7 +242,12 @@ File* Holdings::victim(const format::ShardId& incoming) const {
   const std::set<TxnId> in_use = staged_in_use();
   File* last_resort = nullptr;
   File* first_passed = nullptr;
+  File* first_spared = nullptr;
   const auto passes = [&](File* file) {
+    if (is_staged(incoming) && spared_.contains(file->name.txn)) {
+      if (first_spared == nullptr) first_spared = file;
+      return true;
+    }
     if (first_passed == nullptr && is_last(file->name.txn)) first_passed = file;
     return is_last(file->name.txn);
   };
@@ -247,7 +263,8 @@ File* Holdings::victim(const format::ShardId& incoming) const {
     if (!files.empty() && !kept_.contains(txn) && !passes(files.begin()->second))
       return files.begin()->second;
   }
-  return last_resort != nullptr ? last_resort : first_passed;
+  if (last_resort != nullptr) return last_resort;
+  return first_passed != nullptr ? first_passed : first_spared;
 }
 
 Holdings::Line Holdings::line_for(std::uint64_t bytes, std::size_t most,

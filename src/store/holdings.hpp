@@ -90,6 +90,7 @@ class Holdings {
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(std::set<TxnId> txns) { kept_ = std::move(txns); }
   const std::set<TxnId>& kept() const { return kept_; }
+  void spare_from_readers(std::set<TxnId> txns) { spared_ = std::move(txns); }
   void set_last(TxnId txn, bool last);
   bool is_last(TxnId txn) const { return txns_.at(txn).last; }
   void mark_trimmed(TxnId txn);
@@ -123,6 +124,8 @@ class Holdings {
   /// All that the files take or are promised, slack included.
   std::uint64_t used_bytes() const { return used_bytes_; }
   std::uint64_t pinned_bytes() const;
+  /// With those that are spared from readers, and the staged copies that are in use.
+  std::uint64_t claimed_bytes() const;
   std::uint64_t slack_bytes() const { return slack_bytes_; }
   /// The used bytes that are about to be released.
   std::uint64_t leaving_bytes() const { return leaving_bytes_; }
@@ -179,6 +182,7 @@ class Holdings {
   Files to_close_;
   std::set<std::pair<std::uint64_t, TxnId>> by_age_;  ///< The evictable transactions.
   std::set<TxnId> kept_;
+  std::set<TxnId> spared_;
   std::uint64_t next_serial_ = 0;
   std::uint64_t used_bytes_ = 0;
   std::uint64_t pinned_bytes_ = 0;  ///< Without those that are only kept.

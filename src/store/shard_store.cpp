@@ -116,7 +116,8 @@ Usage ShardStore::usage() const {
           state.disk_failure,
           state.holdings.txn_usage(),
           state.out_of_space,
-          state.damage_by_txn};
+          state.damage_by_txn,
+          state.holdings.claimed_bytes() + state.room_ahead_bytes};
 }
 
 std::optional<Room> ShardStore::room() const {
@@ -142,6 +143,11 @@ void ShardStore::keep(std::set<TxnId> txns) {
   const Guard guard(impl_->state);
   impl_->janitor.keep(std::move(txns));
   impl_->writer.pump();
+}
+
+void ShardStore::spare_from_readers(std::set<TxnId> txns) {
+  const Guard guard(impl_->state);
+  impl_->state.holdings.spare_from_readers(std::move(txns));
 }
 
 void ShardStore::evict_last(const std::map<TxnId, bool>& txns) {
@@ -178,6 +184,7 @@ std::set<TxnId> ShardStore::make_room(std::uint64_t free_bytes, const std::set<T
         holdings.used_bytes() - holdings.leaving_bytes() - holdings.slack_bytes() + free_bytes;
     return holdings.line_for(wanted - std::min(wanted, state.capacity_bytes()), most_asked, spared);
   };
+  state.room_ahead_bytes = free_bytes;
   if (free_bytes == 0 || !state.disk_failure.empty()) return {};
   for (File* file : line().files) {
     if (cleared.contains(file->name.txn) && !file->busy) impl_->janitor.evict(*file);

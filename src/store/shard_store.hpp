@@ -46,6 +46,8 @@ struct Usage {
   std::vector<TxnUsage> txns;
   bool out_of_space = false;  ///< The file system refuses shards that the configured capacity has room for.
   std::map<TxnId, std::uint64_t> damage_by_txn;  ///< The part of `damage` that is of single shards.
+  /// What a reader's copy must not take: the pinned and spared bytes, copies in use, and the room to be free.
+  std::uint64_t claimed_bytes = 0;
 };
 
 struct Room {
@@ -117,6 +119,8 @@ class ShardStore {
   void keep(std::set<TxnId> txns);
   /// Says for each of these whether it is to be evicted only if nothing else can be.
   void evict_last(const std::map<TxnId, bool>& txns);
+  /// Until the next call, a staged copy evicts these only if nothing else can go.
+  void spare_from_readers(std::set<TxnId> txns);
   /// Sets what is asked before each eviction for room. It runs under the store's lock.
   void guard_evictions(EvictionCheck may_evict);
   void resume_puts();

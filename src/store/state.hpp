@@ -34,9 +34,10 @@ struct State {
   std::uint64_t damage = 0;
   std::map<TxnId, std::uint64_t> damage_by_txn;
   std::string disk_failure;
-  bool out_of_space = false;  ///< See Usage. The watcher clears it.
-  Instant checkpoint_seen;    ///< When a put or read of that priority last came.
-  bool stopping = false;      ///< Once it is set, nothing is posted to any pool.
+  std::uint64_t room_ahead_bytes = 0;  ///< As last given to make_room.
+  bool out_of_space = false;           ///< See Usage. The watcher clears it.
+  Instant checkpoint_seen;             ///< When a put or read of that priority last came.
+  bool stopping = false;               ///< Once it is set, nothing is posted to any pool.
   std::condition_variable stopped;
 
   /// Tells the writer that the room has changed, or that the disk has failed.

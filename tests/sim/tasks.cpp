@@ -320,7 +320,9 @@ class Work : public std::enable_shared_from_this<Work> {
     } else if (!doom_indexed(task)) {
       return failed(Errc::unavailable, "no index");
     }
-    for (const format::FrameRef& root : task.kept) {
+    std::vector<format::FrameRef> roots = task.kept;
+    if (task.base) roots.insert(roots.begin(), *task.base);
+    for (const format::FrameRef& root : roots) {
       world_.oracle.sparing(root);
       const Index& kept = tiers.index(root);
       if (const Errc code = read(kept.segments.back()); code != Errc::ok)

@@ -5,8 +5,8 @@ import socket
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, wait_for
-from support import KiB, MiB, Start, check, file_sizes, put, put_cold
+from faults.cluster import BIN, Cluster, wait_for
+from support import UNAVAILABLE, KiB, MiB, Start, check, file_sizes, put, put_cold
 from trees import AS_A_USER
 
 VERSIONS = range(1, 17)
@@ -48,6 +48,26 @@ def test_reads_go_around_a_node_without_the_archive(start: Start, tmp_path: Path
     cluster.wait_healthy()
 
 
+@pytest.mark.parametrize("fault", ["hung", "unreadable"])
+def test_reads_and_drains_go_around_a_node_with_a_bad_mount(start: Start, tmp_path: Path, fault: str) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB", "--archive", tmp_path / "archive")
+    cluster.stop(3)
+    cluster.start_node(3, "env", f"LD_PRELOAD={BIN.parent / 'lib/libbad_mount.so'}",
+                       f"BAD_MOUNT={tmp_path / 'archive'}", "ASAN_OPTIONS=verify_asan_link_order=0")
+    cluster.wait_healthy()
+    put_cold(cluster, "r", 1, SIZE)
+    (switch := tmp_path / f"archive.{fault}").touch()
+    for version in range(2, 200):  # Until the node has had a part in one.
+        put_cold(cluster, "r", version, SIZE)
+        check(cluster, "r", version, SIZE)
+        if "node 3 cannot use the archive" in str(cluster.status().get("problems")):
+            break
+    else:
+        pytest.fail("the node is never named")
+    switch.unlink()
+    cluster.wait_status("the fault to end", lambda now: "cannot use the archive" not in str(now["problems"]))
+
+
 def test_a_reader_with_time_outwaits_a_slow_archive(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "128MiB")
     put_cold(cluster, "r", 1, SIZE)
@@ -68,6 +88,20 @@ def test_a_prune_frees_room_in_a_full_archive(start: Start) -> None:
     cluster.run("prune", "r", "--keep-last", 1)
     cluster.run("persist", "r", 4, "--timeout", "120s")
     wait_for("a new reserve", (bucket / "reserve").exists)
+
+
+def test_a_prune_that_the_log_cannot_take_fails_and_frees_its_room_later(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    put_cold(cluster, "r", 1, SIZE)
+    packs = list(cluster.dir.glob("archive/cairn/data/*/*"))
+    put_cold(cluster, "r", 2, SIZE)
+    cluster.set_archive("quota_bytes=1")
+    # So short a timeout may also end before anything is pruned.
+    wait_for("the prune", lambda: "no room is freed" in cluster.run(
+        "prune", "r", "--keep-last", 1, "--timeout", "3s", code=UNAVAILABLE).err)
+    assert packs and all(pack.exists() for pack in packs)
+    cluster.set_archive(f"quota_bytes={100 * MiB}")
+    wait_for("the room", lambda: not any(pack.exists() for pack in packs))
 
 
 @pytest.mark.parametrize("folder", ["data", "log", ".Uploads"])

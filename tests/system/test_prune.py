@@ -58,6 +58,20 @@ def test_a_base_stays_in_the_archive_until_its_last_heir_is_pruned(cluster: Clus
     cluster.wait_healthy()
 
 
+def test_a_kept_base_that_is_purged_holds_back_no_later_versions_bytes(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    purged = archived_packs(cluster)
+    cluster.run("mark", "r", 1, "pinned")
+    for version in 2, 3, 4:
+        put_on(cluster, version, version - 1, "data")
+    cluster.run("persist", "r", 4)
+    cluster.run("evict", "r", 1)
+    for pack in purged:
+        pack.unlink()
+    assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [2, 3]
+    wait_archived(cluster, 4)
+
+
 def test_a_prune_is_finished_after_every_node_crashed_during_it(cluster: Cluster) -> None:
     for version in range(1, 13):
         put(cluster, "r", version, MiB)

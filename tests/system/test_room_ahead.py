@@ -93,6 +93,30 @@ def test_a_run_on_bases_gets_room_from_them(cluster: Cluster) -> None:
         put(cluster, "r", 7, 12 * MiB, "--base", 6, "--when-full", "refuse")
 
 
+def test_what_a_restart_point_borrows_is_not_evicted_for_the_room_ahead(cluster: Cluster) -> None:
+    save(cluster, "r", 1, 28 * MiB)
+    save_on_last(cluster, "r", 2, 2 * MiB)
+    save_on_last(cluster, "r", 3, 20 * MiB)
+    # Each of these shows another turn of the nodes' search for room.
+    for version in 1, 2, 3:
+        save(cluster, "other", version, 2 * MiB)
+        wait_for("it to go", lambda: sum(entry["buffered"] for entry in cluster.json("ls", "other")) == 1)
+    with cluster.paused("archive"):
+        assert cluster.run("get", "r", 3, "data").out == content("r", 1, 28 * MiB)
+
+
+def test_a_reader_takes_neither_a_restart_point_nor_the_room_ahead(cluster: Cluster) -> None:
+    for version in 1, 2, 3:
+        put_cold(cluster, "old", version, 40 * MiB)
+    save(cluster, "old", 4, 1000)
+    save(cluster, "r", 1, 16 * MiB)
+    for version in 1, 2, 3:
+        check(cluster, "old", version, 40 * MiB)
+    with cluster.paused("archive"):
+        assert info(cluster, "r", 1)["buffered"]
+        put(cluster, "r", 2, 16 * MiB, "--when-full", "refuse")
+
+
 def test_another_runs_small_versions_do_not_push_out_a_small_restart_point(cluster: Cluster) -> None:
     save(cluster, "a", 1, MiB)
     save(cluster, "b", 1, MiB)

@@ -16,25 +16,27 @@
 
 namespace cairn::test {
 
-/// While it lives, it hears of the files and folders on which this thread makes these calls.
+/// While it lives, it hears of the files and folders on which this thread, or any, makes these calls.
 struct Spy {
   using Hear = std::function<void(const std::filesystem::path&)>;
 
-  Spy() { current = this; }
-  ~Spy() { current = nullptr; }
+  explicit Spy(bool on_all_threads = false) { on_all_threads ? void(of_all = this) : void(own = this); }
+  ~Spy() { of_all = own = nullptr; }
 
   Hear on_sync;
   /// A demand that a network file system ask its server. Another host's changes need show only after it.
   Hear on_refresh;
 
   static void tell(Hear Spy::* which, int from, const char* path) {
+    const Spy* current = own != nullptr ? own : of_all.load();
     if (current == nullptr || !(current->*which)) return;
     const auto base = std::filesystem::read_symlink("/proc/self/fd/" + std::to_string(from));
     (current->*which)(*path == '\0' ? base : base / path);
   }
 
  private:
-  static inline thread_local Spy* current = nullptr;
+  static inline thread_local Spy* own = nullptr;
+  static inline std::atomic<Spy*> of_all = nullptr;
 };
 
 /// Looking up this name sends nothing, and fails only when `silent_lookups_end` is set, or after 30 s.

@@ -27,8 +27,14 @@ PruneReport Run::prune(const Retention& rule, bool dry_run) const {
     from = plan.next_id;
     if (from == 0) break;
   }
-  if (!dry_run && !report.pruned.empty())
-    context.session.confirm_logged("the prune", {.run = name(), .prunes = true});
+  if (!dry_run && !report.pruned.empty() &&
+      !context.session.await_logged(std::max<Millis>(context.patience().timeout, 2s),
+                                    {.run = name(), .prunes = true})) {
+    fail(Errc::unavailable,
+         "{} of the versions are pruned, but no room is freed until the archive's log takes that; `cairn "
+         "status` says why it does not. If the archive is over its quota, raise that for a moment",
+         report.pruned.size());
+  }
   return report;
 }
 

@@ -1,7 +1,6 @@
 #include "client/cluster/bare_archive.hpp"
 
 #include "archive/incarnations.hpp"
-#include "archive/reading.hpp"
 #include "client/cluster/archived_frames.hpp"
 #include "client/cluster/record_copies.hpp"
 
@@ -23,8 +22,7 @@ bool log_goes_on_from(archive::Archive& archive, const archive::NumberedEntry& l
 
 }  // namespace
 
-BareArchive::BareArchive(const ArchiveConfig& config)
-    : url_(config.url), archive_(archive::open_for_reading(config)) {}
+BareArchive::BareArchive(const ArchiveConfig& config) : url_(config.url), archive_(archive::open(config)) {}
 
 archive::Patience BareArchive::patience(Millis timeout) const {
   return {std::max<Millis>(timeout, 1s), stopping_.get_token()};

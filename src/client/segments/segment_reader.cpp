@@ -247,6 +247,9 @@ Buffer SegmentReader::finish(Pending pending) {
     retry.renew();
   const bool buffer_lacks_it =
       pending.from_buffer && pending.mode.sharing != Sharing::always && first.code() == Errc::not_found;
+  // Each node has two turns. A third for the owner would use up the usual timeout.
+  const bool owner_failed =
+      !pending.from_buffer && pending.mode.sharing != Sharing::always && first.code() == Errc::unavailable;
 
   const TxnId txn = pending.range.segment.id.pack.txn;
   bool absent_before = false;
@@ -256,7 +259,7 @@ Buffer SegmentReader::finish(Pending pending) {
       set_evicted(txn, false);
       return buffered.value();
     }
-    Result<Buffer> archived = try_archive(pending, retry, round);
+    Result<Buffer> archived = try_archive(pending, retry, round + (owner_failed ? 1 : 0));
     if (has_bytes(archived)) {
       if (buffer_lacks_it && !pending.from_buffer->found_any()) set_evicted(txn, true);
       return archived.value();

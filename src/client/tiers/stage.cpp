@@ -10,6 +10,7 @@ namespace {
 
 // Each node's own window sets the pace, so it only needs enough orders never to run out.
 constexpr std::uint32_t orders_per_node = 128;
+constexpr int most_disturbed_passes = 30;
 constexpr int least_passes = 4;
 
 /// Returns how many segments had to be fetched.
@@ -75,8 +76,19 @@ void evict(Context& context, const commit::Record& record) {
 void stage(Context& context, const commit::Record& record) {
   context.session.require_cluster("staging");
   std::uint64_t before = 0;
+  commit::MapStamp stamp = context.session.links.map()->stamp;
+  int calm_passes = 0;
   for (int pass = 1; const std::uint64_t fetched = stage_once_there_is_room(context, record); ++pass) {
-    if (fetched >= std::exchange(before, fetched) && pass >= least_passes) {
+    // A node that goes or comes changes the segments' owners, which then fetch them anew.
+    const commit::MapStamp earlier = std::exchange(stamp, context.session.links.map()->stamp);
+    calm_passes = stamp == earlier ? calm_passes + 1 : 0;
+    if (fetched < std::exchange(before, fetched)) continue;
+    if (calm_passes < least_passes && pass >= most_disturbed_passes) {
+      fail(Errc::unavailable,
+           "{} cannot be staged while nodes keep going and coming, or does not fit in the buffer",
+           commit::name_of(record));
+    }
+    if (calm_passes >= least_passes) {
       fail(Errc::buffer_full,
            "{} cannot be staged: it does not fit in the buffer beside the unpersisted data",
            commit::name_of(record));

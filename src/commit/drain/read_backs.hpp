@@ -11,7 +11,7 @@ class ReadBacks {
  public:
   explicit ReadBacks(CoordinatorState& state) : state_(state) {}
 
-  /// Unlike restart_need, it takes for a base any version that may be one.
+  /// Unlike may_serve_restart, it takes for a base any version that may be one.
   RestartNeed need(TxnId txn) const;
   /// OK if no read stands in the way of its eviction. Otherwise the read's last failure, if any.
   std::optional<Status> ask(TxnId txn, bool starts);

@@ -17,8 +17,8 @@ Patch ended_with(const Ledger& ledger, TxnId txn) {
   if (record == nullptr) return {};
   if (record->swept) return patch_of(ledger, *record);
   // Only a prune deletes, so what a lost version had uploaded stays until one has passed it.
-  if (record->version < ledger.run(record->run).highest_swept && lost_for_good(ledger, *record))
-    return {{txn}};
+  const bool passed = record->version < ledger.run(record->run).highest_swept || is_grave(record->run);
+  if (passed && lost_for_good(ledger, *record)) return {{txn}};
   return {};
 }
 

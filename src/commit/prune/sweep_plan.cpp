@@ -30,7 +30,7 @@ Patch patch_of(const Ledger& ledger, const Record& pruned) {
   for (; base != nullptr && base->gone_for_good(); base = base_of(top)) top = base;
 
   Patch patch{{top->txn}};
-  if (base != nullptr) patch.kept.push_back(base->root);
+  if (base != nullptr) patch.base = base->root;
   std::vector<TxnId> ended{top->txn};
   for (std::size_t next = 0; next < ended.size(); ++next) {
     const auto [first, end] = ledger.run(ledger.at(ended[next]).run).heirs.equal_range(ended[next]);
@@ -68,7 +68,9 @@ void SweepPlan::start(const Record& record, Sweep& sweep) {
   const auto make = [this, &ledger = state_.ledger, &record, &sweep, data](const Portion& portion) {
     SweepTask task{portion, sweep.stage, record.run};
     if (data) {
-      task.kept = patch_of(ledger, record).kept;
+      Patch patch = patch_of(ledger, record);
+      task.kept = std::move(patch.kept);
+      task.base = patch.base;
       task.spared_up_to = ledger.run(record.run).unknown_base;
     }
     set_conditions(task, ledger, record.run);

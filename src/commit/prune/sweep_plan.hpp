@@ -9,9 +9,11 @@ namespace cairn::commit {
 /// Versions that are gone for good, and are joined to each other as bases and heirs.
 struct Patch {
   std::vector<TxnId> pruned;
-  /// The indexes of the nearest versions that are kept and may refer to the same packs. A pack passes only
-  /// from a base to its heirs, so if a further version needs one, one of these does too.
+  /// The indexes of their nearest heirs that are kept. A pack passes only from a base to its heirs, so if a
+  /// further version needs one, one of these does too.
   std::vector<format::FrameRef> kept;
+  /// That of their kept base. It needs none of their own packs, but may need those that they borrowed.
+  std::optional<format::FrameRef> base;
 };
 
 Patch patch_of(const Ledger& ledger, const Record& pruned);

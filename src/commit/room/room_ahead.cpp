@@ -21,6 +21,23 @@ std::uint64_t next_footprint(const CoordinatorState& state, const Ledger::Run& r
   return active || !run.open.empty() ? newest.totals.footprint : 0;
 }
 
+// If they could not all be in the buffer, to spare some lenders would only cost the room ahead.
+std::set<TxnId> needed_to_restart(const CoordinatorState& state, const Ledger::Run& run,
+                                  std::uint64_t capacity) {
+  const Record* point = restart_point(state.ledger, run);
+  if (point == nullptr) return {};
+  std::set needed{point->txn};
+  if (!point->borrowed) return needed;
+  std::uint64_t footprint = point->totals.footprint;
+  for (const auto& [version, bytes] : *point->borrowed) {
+    if (const Record* lender = committed_as(state.ledger, run, version)) {
+      needed.insert(lender->txn);
+      footprint += lender->totals.footprint;
+    }
+  }
+  return footprint <= capacity ? needed : std::set{point->txn};
+}
+
 }  // namespace
 
 std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVersions& versions) {
@@ -28,25 +45,29 @@ std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVer
   if (std::exchange(last_commit_, last_commit) == last_commit && state.now < good_until_) return free_bytes_;
   good_until_ = state.now + figure_lasts;
   std::uint64_t all = 0;
+  spared_.clear();
+  const std::uint64_t capacity = state.roster.live_capacity();
   for (const auto& [name, run] : state.ledger.runs()) {
-    std::uint64_t wanted = next_footprint(state, run) * state.settings.versions_ahead;
+    const std::uint64_t next = next_footprint(state, run);
+    if (next > 0) spared_.merge(needed_to_restart(state, run, capacity));
+    std::uint64_t wanted = next * state.settings.versions_ahead;
     for (const auto& [version, txn] : run.open) wanted -= std::min(wanted, versions.all().at(txn).room());
     all += wanted;
   }
   // Versions grow, and are not spread evenly: a small one lies on only a few nodes.
   const std::uint64_t nodes = std::max<std::size_t>(state.roster.writable_nodes().size(), 1);
-  return free_bytes_ = (all + all / 8) / nodes + std::min(all, state.roster.live_capacity() / nodes / 64);
+  return free_bytes_ = (all + all / 8) / nodes + std::min(all, capacity / nodes / 64);
 }
 
-RestartNeed restart_need(const Ledger& ledger, TxnId txn) {
+bool may_serve_restart(const Ledger& ledger, TxnId txn) {
   const Record* record = ledger.find(txn);
   const Record* heir = record != nullptr ? restart_point(ledger, ledger.run(record->run)) : nullptr;
-  if (heir != nullptr && heir == record) return RestartNeed::point;
+  if (heir != nullptr && heir == record) return true;
   for (int bases = 0; bases < most_bases && heir != nullptr && heir->base; ++bases) {
-    if (heir->base->txn == txn) return RestartNeed::base;
+    if (heir->base->txn == txn) return true;
     heir = ledger.find(heir->base->txn);
   }
-  return RestartNeed::none;
+  return false;
 }
 
 }  // namespace cairn::commit

@@ -10,8 +10,12 @@ class RoomAhead {
  public:
   /// Disk bytes, on each node.
   std::uint64_t free_bytes(const CoordinatorState& state, const OpenVersions& versions);
+  /// As of that call: the restart points of active runs, and the versions that they borrow from. Only a
+  /// writer or `stage` may take their room.
+  const std::set<TxnId>& spared() const { return spared_; }
 
  private:
+  std::set<TxnId> spared_;
   std::uint64_t free_bytes_ = 0;
   TxnId last_commit_ = TxnId::none;  ///< When that was worked out.
   Millis good_until_{0};
@@ -19,6 +23,7 @@ class RoomAhead {
 
 /// What a version is to its run's next restart.
 enum class RestartNeed : std::uint8_t { none, base, point };
-RestartNeed restart_need(const Ledger& ledger, TxnId txn);
+/// Whether it is its run's restart point, or among the nearest bases of that.
+bool may_serve_restart(const Ledger& ledger, TxnId txn);
 
 }  // namespace cairn::commit

@@ -167,6 +167,7 @@ bool EvictionGuard::ask(const commit::query::MayEvict& question, const std::stop
   for (const TxnId txn : answer.stuck) last[txn] = true;
   for (const auto& [txn, time] : answer.cleared) last[txn] = false;
   node_.store.evict_last(last);
+  node_.store.spare_from_readers(answer.spared);
   note_leases(question, answer);
   if (!make_room(answer)) return review_room(), false;
   const auto is_cleared = [&](TxnId txn) { return answer.cleared.contains(txn); };

@@ -11,9 +11,9 @@ namespace cairn::node {
 namespace {
 
 using namespace protocol;
+using archive::usual_patience;
 
 constexpr Millis shortest_patience = 1s;
-constexpr Millis usual_patience = 20s;
 constexpr Millis utmost_patience = 10min;
 constexpr Millis doubt_after = 2s;
 // With a longer queue, the readers' own requests fill the window.
@@ -190,7 +190,7 @@ void Stager::read_ahead(const StageSegment& order, Owner client) {
 bool Stager::stage(const format::SegmentRef& segment, Millis patience) {
   const format::ShardId copy{segment.id, format::staged_copy};
   if (node_.store.holds(copy)) return false;
-  if (!has_room(segment))
+  if (!can_make_room(segment))
     fail(Errc::buffer_full, "node {} has no room beside its unpersisted data", node_.self);
   const auto fetched = std::make_shared<std::promise<Result<Buffer>>>();
   auto future = fetched->get_future();
@@ -343,16 +343,25 @@ void Stager::check_due(Instant due) const {
 
 bool Stager::has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes) const {
   const store::Usage usage = node_.store.usage();
+  return usage.claimed_bytes + keeping_bytes_ + coming_bytes + format::disk_bytes(segment.length) <=
+         usage.capacity_bytes;
+}
+
+bool Stager::can_make_room(const format::SegmentRef& segment) const {
+  const store::Usage usage = node_.store.usage();
   const auto own = std::ranges::find(usage.txns, segment.id.pack.txn, &store::TxnUsage::txn);
   const std::uint64_t taken = usage.pinned_bytes + (own == usage.txns.end() ? 0 : own->staged_bytes);
-  return taken + coming_bytes + format::disk_bytes(segment.length) <= usage.capacity_bytes;
+  return taken + format::disk_bytes(segment.length) <= usage.capacity_bytes;
 }
 
 Result<Done> Stager::keep(const Buffer& record) {
   const auto stored = std::make_shared<std::promise<Result<Done>>>();
+  keeping_bytes_ += record.size();
   node_.store.put(record, Priority::checkpoint,
                   [stored](Result<Done> result) { stored->set_value(std::move(result)); });
-  return stored->get_future().get();
+  Result<Done> kept = stored->get_future().get();
+  keeping_bytes_ -= record.size();
+  return kept;
 }
 
 }  // namespace cairn::node

@@ -51,7 +51,10 @@ class Stager {
                     const std::function<void()>& before_memory);
   std::optional<Buffer> borrow(const format::FrameRef& range);
   void check_due(Instant due) const;
+  /// For a reader's copy, which takes nothing that a restart or the next checkpoint needs.
   bool has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes = 0) const;
+  /// For one that `stage` has ordered.
+  bool can_make_room(const format::SegmentRef& segment) const;
   Result<Done> keep(const Buffer& record);
 
   Resources& node_;
@@ -59,6 +62,7 @@ class Stager {
   ArchiveWatch& watch_;
   FetchCache cache_{node_.memory.archive_cache};
   HotSpots hot_;
+  std::atomic<std::uint64_t> keeping_bytes_ = 0;  ///< On their way into the store.
   FetchDeadlines impatience_{node_.session.network};
   std::atomic<bool> unanswered_ = false;  ///< The last fetch that ended got no answer from the archive.
   /// For one try. It grows while the archive takes longer than that to answer.

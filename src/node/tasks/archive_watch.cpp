@@ -13,23 +13,31 @@ constexpr Millis others_patience = 1s;
 constexpr Millis look_lasts = 1s;
 constexpr int others_asked = 3;
 
-/// Asks a node whether its archive answers, and has the log up to there.
-struct ReachesLog {
-  static constexpr std::uint16_t type = 143;
-  using Reply = Done;
-
-  std::uint64_t end = 0;
-};
-
 }  // namespace
 
 ArchiveWatch::ArchiveWatch(Resources& node, OwnArchive& archive, net::Router& router)
     : node_(node), archive_(archive) {
-  net::serve_on<ReachesLog>(answers_, router, [this](const ReachesLog& log) {
-    demand_log_end(*node_.archive, log.end, {others_patience, node_.stop()});
+  net::serve_on<Probe>(answers_, router, [this](const Probe& probe) {
+    // Or each node could leave all work to the others, for want of another object.
+    if (!probe.object.empty()) demand_usable();
+    make(probe, others_patience);
     return Done{};
   });
+  follow_reads(*node_.archive);
   thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
+}
+
+void ArchiveWatch::make(const Probe& probe, Millis patience) {
+  if (probe.object.empty()) return demand_log_end(*node_.archive, probe.log_end, {patience, node_.stop()});
+  node_.archive->get_range(probe.object, probe.offset, 1, {patience, node_.stop()});
+}
+
+void ArchiveWatch::follow_reads(archive::Archive& archive) {
+  archive.on_failed_read = [this](const std::string& object, std::uint64_t offset) {
+    const std::lock_guard lock(mutex_);
+    if (!failed_read_) failed_read_ = {.object = object, .offset = offset};
+    doubt();
+  };
 }
 
 void ArchiveWatch::run(const std::stop_token& stop) {
@@ -43,7 +51,16 @@ void ArchiveWatch::look() {
   if (Clock::now() < next_look_) return;
   if (learn_log_end()) {
     doubted_ = false;
-    set(find_fault());
+    Fault found = find_fault({log_end_});
+    std::unique_lock reading(mutex_);
+    if (const auto read = failed_read_; read && found.cause.empty()) {
+      reading.unlock();
+      found = find_fault(*read);
+      reading.lock();
+      if (found.cause.empty()) failed_read_.reset();
+    }
+    reading.unlock();
+    set(found);
   }
   next_look_ = after(look_lasts);
 }
@@ -54,29 +71,30 @@ bool ArchiveWatch::learn_log_end() {
   return log_end_ > 1;
 }
 
-ArchiveWatch::Fault ArchiveWatch::find_fault() {
-  const archive::Patience patience{own_patience, node_.stop()};
+ArchiveWatch::Fault ArchiveWatch::find_fault(const Probe& probe) {
   const archive::Counters& counters = node_.archive->counters;
-  const auto moved = [&] { return counters.bytes_read + counters.bytes_written + counters.bytes_sent; };
-  const auto probe = [&] { return attempt([&] { demand_log_end(*node_.archive, log_end_, patience); }); };
+  const auto moved = [&] {
+    return counters.bytes_read + (probe.object.empty() ? counters.bytes_written + counters.bytes_sent : 0);
+  };
+  const auto try_it = [&] { return attempt([&] { make(probe, own_patience); }); };
   const std::uint64_t before = moved();
-  if (probe().ok() || !others_reach_it()) return {};
+  if (try_it().ok() || !others_pass(probe)) return {};
   // An outage may just have ended, or its own transfers may fill the link.
-  const auto again = probe();
+  const auto again = try_it();
   if (again.ok() || (again.code() == Errc::unavailable && moved() != before)) return {};
   if (again.code() == Errc::unavailable) return {again.failure().message};
-  auto named = attempt([&] { return archive_.names_cluster(patience); });
+  auto named = attempt([&] { return archive_.names_cluster({own_patience, node_.stop()}); });
   if (named.ok() && !named.value()) return {"it has no entry of this cluster; check its url", true};
   return {again.failure().message};
 }
 
-bool ArchiveWatch::others_reach_it() {
+bool ArchiveWatch::others_pass(const Probe& probe) {
   std::vector<std::future<Result<Done>>> replies;
   NodeId other = node_.self;
   for (int left = others_asked; left > 0; --left) {
     other = node_.links().next_usable(other);
     if (other == node_.self) break;
-    replies.push_back(node_.links().start(other, client::Lane::small, ReachesLog{log_end_}, {own_patience}));
+    replies.push_back(node_.links().start(other, client::Lane::small, probe, {own_patience}));
   }
   return std::ranges::any_of(replies, [](auto& reply) { return reply.get().ok(); });
 }
@@ -86,7 +104,7 @@ bool ArchiveWatch::answers_only_others() {
   const Instant began = Clock::now();
   if (!others_reach_it()) return false;
   const Millis patience = others_patience / 2 + 3 * std::chrono::ceil<Millis>(Clock::now() - began);
-  const auto probe = attempt([&] { demand_log_end(*node_.archive, log_end_, {patience, node_.stop()}); });
+  const auto probe = attempt([&] { make({log_end_}, patience); });
   if (!probe.ok()) doubt();
   return probe.code() == Errc::unavailable;
 }

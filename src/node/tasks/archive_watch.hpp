@@ -14,10 +14,22 @@ class ArchiveWatch {
     bool wrong_url = false;  ///< Its archive answers, but has no entry of this cluster.
   };
 
+  /// Asks a node whether its archive has the log up to `log_end`, or else gives a byte of that object.
+  struct Probe {
+    static constexpr std::uint16_t type = 143;
+    using Reply = Done;
+
+    std::uint64_t log_end = 0;
+    std::string object;
+    std::uint64_t offset = 0;
+  };
+
   ArchiveWatch(Resources& node, OwnArchive& archive, net::Router& router);
 
   /// Some work in the archive has failed, or is slow.
   void doubt() { doubted_ = true; }
+  /// Doubts after each failed read of it, since a host may find files and yet be unable to read them.
+  void follow_reads(archive::Archive& archive);
   /// Looks at once, unless it has just done so.
   void look();
   Fault fault() const;
@@ -26,7 +38,7 @@ class ArchiveWatch {
   /// Stops when a fault is found, or the node stops.
   std::stop_token until_fault() const;
   /// Whether the archive answers another node within a second.
-  bool others_reach_it();
+  bool others_reach_it() { return others_pass({log_end_}); }
   /// A quick guess at a fault, which it then looks for.
   bool answers_only_others();
   void stop();
@@ -34,7 +46,9 @@ class ArchiveWatch {
  private:
   void run(const std::stop_token& stop);
   bool learn_log_end();
-  Fault find_fault();
+  void make(const Probe& probe, Millis patience);
+  bool others_pass(const Probe& probe);
+  Fault find_fault(const Probe& probe);
   void set(Fault fault);
 
   Resources& node_;
@@ -47,6 +61,7 @@ class ArchiveWatch {
 
   mutable std::mutex mutex_;
   Fault fault_;
+  std::optional<Probe> failed_read_;
   std::stop_source usable_;
 
   Pool answers_{4};

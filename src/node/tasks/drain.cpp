@@ -9,7 +9,7 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis upload_patience = 10s;
+constexpr Millis longest_pause = 5s;
 // The word that ends a hold may be lost with its coordinator.
 constexpr Millis longest_hold = 30s;
 // A proxy, or a server's own buffers, may take so much of each upload at once, however slow the archive is.
@@ -44,8 +44,9 @@ void drop_those_stored(Resources& node, Background& looks, std::vector<Pack>& pa
   jobs.reserve(packs.size());
   for (Pack& pack : packs) {
     const auto look = [&] {
-      auto held = attempt(
-          [&] { return node.archive->surely_holds(name_of(pack), size_of(pack), {upload_patience, stop}); });
+      auto held = attempt([&] {
+        return node.archive->surely_holds(name_of(pack), size_of(pack), archive::task_patience(stop));
+      });
       // A new upload may land on a better disk.
       if (held.code() == Errc::unavailable && archive_answers(node, stop)) return;
       if (held.value()) pack.clear();
@@ -83,7 +84,7 @@ bool archive_answers(Resources& node, const std::stop_token& stop) {
 void UploadPauses::pause(const commit::PauseTask& task, const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   paused_.merge(std::multiset(task.txns.begin(), task.txns.end()));
-  ended_.wait_for(lock, stop, std::min(task.time, upload_patience / 2), [] { return false; });
+  ended_.wait_for(lock, stop, std::min(task.time, longest_pause), [] { return false; });
   for (const TxnId txn : task.txns) paused_.erase(paused_.find(txn));
   ended_.notify_all();
 }
@@ -117,7 +118,7 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
     };
     check_stop(stop);
     node.archive->put_stream(loose ? client::loose_name(pack.front().id) : name_of(pack),
-                             {bytes_in(pack), open}, {upload_patience, stop, progress});
+                             {bytes_in(pack), open}, archive::task_patience(stop, progress));
     stored(pack);
   };
   std::vector<std::uint64_t> sizes;

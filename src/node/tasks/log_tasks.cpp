@@ -17,9 +17,11 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis entry_patience = 10s;
 constexpr std::size_t most_met = 256;
-constexpr std::size_t reserve_bytes = 128 * KiB;
+// An entry and its heads take several files at once, and one prune may free too little.
+constexpr std::size_t reserve_parts = 16;
+constexpr std::size_t parts_spent_at_once = 4;
+constexpr std::size_t reserve_part_bytes = 32 * KiB;
 
 bool is_ours(const archive::LogEntry& entry, const commit::PublishTask& task) {
   return commit::parse_log_payload(entry.payload).founding == task.payload.founding;
@@ -108,25 +110,43 @@ void demand_backup(archive::Archive& archive, const commit::LogPayload& own,
     fail(Errc::invalid, "{}; correct its url, or go on in an empty one after `cairn init`", why);
 }
 
+// The first is spent first and written last, so it stands for all.
+std::string reserve_part(std::size_t number) {
+  return number == 0 ? archive::reserve_name : fmt::format("{}.{}", archive::reserve_name, number);
+}
+
 // Nothing is freed until its prune is in the log, which takes room itself.
 void write_with_reserve(archive::Archive& archive, const commit::PublishTask& task,
                         const archive::Patience& patience, const std::function<void()>& write) {
-  const auto written = attempt(write);
-  if (written.ok()) return;
-  if (std::ranges::count(task.payload.records, State::pruned, &commit::Record::state) == 0 ||
-      !archive.size_of(archive::reserve_name, patience))
-    raise(written.failure());
-  archive.remove(archive::reserve_name, patience);
-  write();
+  const bool prunes = std::ranges::count(task.payload.records, State::pruned, &commit::Record::state) > 0;
+  for (std::size_t next = 0;;) {
+    const auto written = attempt(write);
+    if (written.ok()) return;
+    std::vector<std::string> spent;
+    for (; prunes && next < reserve_parts && spent.size() < parts_spent_at_once; ++next) {
+      if (archive.size_of(reserve_part(next), patience)) spent.push_back(reserve_part(next));
+    }
+    if (spent.empty()) raise(written.failure());
+    archive.remove_all(spent, patience);
+  }
 }
 
 // Its bytes are random, since a file system may compress.
 void keep_reserve(archive::Archive& archive, const archive::Patience& patience) {
-  if (archive.size_of(archive::reserve_name, patience)) return;
-  std::vector<std::uint64_t> words(reserve_bytes / sizeof(std::uint64_t));
-  std::ranges::generate(words, std::mt19937_64(random_u64()));
-  const Buffer bytes = Buffer::copy_of(std::as_bytes(std::span(words)));
-  (void)attempt([&] { archive.put(archive::reserve_name, {bytes}, {1s, patience.stop}); });
+  if (archive.size_of(reserve_part(0), patience)) return;
+  const auto keep = [&](std::size_t number) {
+    if (archive.size_of(reserve_part(number), patience)) return;
+    std::vector<std::uint64_t> words(reserve_part_bytes / sizeof(std::uint64_t));
+    std::ranges::generate(words, std::mt19937_64(random_u64()));
+    archive.put(reserve_part(number), {Buffer::copy_of(std::as_bytes(std::span(words)))},
+                {1s, patience.stop});
+  };
+  (void)attempt([&] {
+    ParallelFor(reserve_parts).for_each(reserve_parts - 1, [&](std::size_t item, unsigned) {
+      keep(item + 1);
+    });
+    keep(0);
+  });
 }
 
 struct Damage {
@@ -183,7 +203,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
                            const std::function<void(const archive::Patience&)>& confirm_new_log,
                            const std::stop_token& stop,
                            const std::function<std::vector<TxnId>()>& find_unwhole) {
-  const archive::Patience patience{entry_patience, stop};
+  const archive::Patience patience = archive::task_patience(stop);
   // Each request may take a long round trip, so those that do not depend on each other go side by side, if
   // there are threads to be had.
   auto head =
@@ -296,7 +316,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
 
 commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& task,
                          const std::stop_token& stop) {
-  const archive::Patience patience{entry_patience, stop};
+  const archive::Patience patience = archive::task_patience(stop);
   OldRecords old(archive, patience);
   commit::Ancestors ancestors;
   bool is_own = false;

@@ -16,7 +16,6 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis archive_patience = 10s;
 // For more packs than this of one version, listing its folder is quicker than asking for each.
 constexpr std::size_t most_asked = 256;
 // A page of a listing gets about as long as a distant archive would take to answer for all packs by name.
@@ -70,9 +69,9 @@ class PackChecker::Work {
       : checker_(checker),
         background_(background),
         task_(std::move(task)),
-        patience_{archive_patience, stop, [this](std::uint64_t bytes) {
-                    if (bytes > archive::longest_error_bytes) note_answer();
-                  }} {}
+        patience_(archive::task_patience(stop, [this](std::uint64_t bytes) {
+          if (bytes > archive::longest_error_bytes) note_answer();
+        })) {}
 
   commit::PackFindings run() {
     if (task_.is_look()) {

@@ -59,23 +59,24 @@ bool may_lose_data(Resources& node, const commit::SweepTask& task, TxnId txn, co
 
 void spare_needed(Resources& node, const commit::SweepTask& task, PackIds& packs,
                   const std::stop_token& stop) {
-  for (const format::FrameRef& root : task.kept) {
+  const auto is_own = [&](const format::PackId& pack) {
+    return pack.txn == task.portion.root.segment.id.pack.txn;
+  };
+  const auto spare = [&](const format::FrameRef& root, std::initializer_list<bool> kinds) {
     // It may have been pruned since this task was made, and still have heirs that need its packs.
     std::erase_if(packs, [&](const format::PackId& pack) { return pack.txn == root.segment.id.pack.txn; });
-    if (packs.empty()) return;
     client::SegmentReader reader(node.session, {patience, stop});
     const format::IndexReader kept = client::open_index(reader, root, nullptr);
     // Its own packs lie together in that table, and so do those that it borrowed.
-    for (const bool own : {true, false}) {
-      auto some = packs | std::views::filter([&](const format::PackId& pack) {
-                    return (pack.txn == task.portion.root.segment.id.pack.txn) == own;
-                  });
+    for (const bool own : kinds) {
+      auto some = packs | std::views::filter([&](const format::PackId& pack) { return is_own(pack) == own; });
       if (some.empty()) continue;
       const auto [first, last] = std::ranges::minmax(some);
       format::visit_borrowed(
           kept, [&](const format::SegmentRef& segment) { packs.erase(segment.id.pack); }, first, last);
     }
-  }
+  };
+  for (const format::FrameRef& root : task.kept) spare(root, {true, false});
   // Indexes come from writers, so they could name any pack, another run's too.
   std::map<TxnId, bool> gone;
   std::erase_if(packs, [&](const format::PackId& pack) {
@@ -83,6 +84,9 @@ void spare_needed(Resources& node, const commit::SweepTask& task, PackIds& packs
     if (fresh) known->second = may_lose_data(node, task, pack.txn, stop);
     return !known->second;
   });
+  // If the base is purged or in cold storage, what it might need is left to the search for strays.
+  if (task.base && !attempt([&] { spare(*task.base, {false}); }).ok())
+    std::erase_if(packs, std::not_fn(is_own));
 }
 
 // Each batch waits for the time that its names are worth, so the next task cannot take that too.
@@ -99,7 +103,7 @@ void remove_all(Resources& node, Background& background, const std::set<std::str
     due += Millis(batch.size() * 1000 / names_per_s);
     const auto remove = [&, due] {
       sleep_for(until(due), stop);
-      node.archive->remove_all(batch, {patience, stop});
+      node.archive->remove_all(batch, archive::task_patience(stop));
     };
     jobs.push_back({1, remove});
   }
@@ -117,7 +121,7 @@ void sweep_listed(Resources& node, Background& background, const commit::SweepTa
                          [&](const format::PackId& pack) { needed.insert(hash(object_name(pack))); });
   for (const TxnId txn : ended) {
     std::set<std::string> strays;
-    for (std::string& name : node.archive->list(client::folder_name(txn), {patience, stop})) {
+    for (std::string& name : node.archive->list(client::folder_name(txn), archive::task_patience(stop))) {
       if (!needed.contains(hash(client::pack_name_in(name)))) strays.insert(std::move(name));
     }
     remove_all(node, background, strays, task.names_per_s, stop);
@@ -142,14 +146,15 @@ void sweep_pruned(Resources& node, Background& background, const commit::SweepTa
     // An index that is half deleted no longer shows all of its own packs.
     const std::string name = object_name(task.portion.root.segment.id.pack);
     const std::string prefix = name.substr(0, name.find('-') + 1);
-    std::ranges::move(node.archive->list(prefix, {patience, stop}), std::inserter(names, names.end()));
+    std::ranges::move(node.archive->list(prefix, archive::task_patience(stop)),
+                      std::inserter(names, names.end()));
     names.insert(client::record_copy_name(task.portion.root.segment.id.pack.txn));
   }
   remove_all(node, background, names, task.names_per_s, stop);
 }
 
 std::vector<TxnId> find_txns(Resources& node, const std::stop_token& stop) {
-  const std::vector<TxnId> all = client::list_pack_folders(*node.archive, {patience, stop});
+  const std::vector<TxnId> all = client::list_pack_folders(*node.archive, archive::task_patience(stop));
   std::vector<TxnId> found;
   std::ranges::sample(all, std::back_inserter(found), most_found, std::mt19937_64(random_u64()));
   return found;

@@ -10,8 +10,6 @@
 namespace cairn::node {
 namespace {
 
-constexpr Millis log_patience = 10s;
-
 bool is_look(const commit::Task& task) {
   const auto* check = std::get_if<commit::CheckTask>(&task);
   return check != nullptr && check->is_look();
@@ -86,7 +84,8 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
     return found;
   }
   watch_.demand_usable();
-  archive_.confirm_url({background_patience, stop});
+  const archive::Patience patience = archive::task_patience(stop);
+  archive_.confirm_url(patience);
   if (const auto* log = std::get_if<commit::PublishTask>(&task)) {
     const auto find_unwhole = [&] {
       std::vector<commit::Record> drained = log->payload.records;
@@ -96,32 +95,32 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
     };
     commit::TaskResult result = publish(
         *node_.archive, *log, std::bind_front(&OwnArchive::confirm_shared, &archive_), stop, find_unwhole);
-    if (!log->appends && result.status.ok() && !result.superseded) compare_({log_patience, stop});
+    if (!log->appends && result.status.ok() && !result.superseded) compare_(patience);
     return result;
   }
   if (const auto* look = std::get_if<commit::CheckTask>(&task); look != nullptr && look->glances)
     return {.packs = checker_.check(*look, stop)};
-  const bool is_ours = archive_.names_cluster({background_patience, stop});
+  const bool is_ours = archive_.names_cluster(patience);
   if (const auto* log = std::get_if<commit::AuditTask>(&task))
     return is_ours ? audit(checker_.archive(), *log, stop) : commit::TaskResult{.lacks_head = true};
   if (!is_ours) refuse_foreign_archive(node_, is_look(task) ? Errc::not_found : Errc::unavailable);
   if (const auto* news = std::get_if<commit::BulletinTask>(&task)) {
     const archive::LogEntry entry{news->incarnation, commit::encode_stored(news->payload)};
-    archive::write_bulletin(*node_.archive, {news->log_end, entry}, {log_patience, stop});
+    archive::write_bulletin(*node_.archive, {news->log_end, entry}, patience);
     return {};
   }
   if (const auto* pruned = std::get_if<commit::SweepTask>(&task)) {
-    demand_log_end(*node_.archive, pruned->log_end, {log_patience, stop});
+    demand_log_end(*node_.archive, pruned->log_end, patience);
     checker_.demand_fallback(*pruned, stop);
     return sweep(node_, sweeps_, *pruned, stop);
   }
   if (const auto* check = std::get_if<commit::CheckTask>(&task)) {
-    demand_log_end(*node_.archive, check->log_end, {log_patience, stop});
+    demand_log_end(*node_.archive, check->log_end, patience);
     return {.packs = checker_.check(*check, stop)};
   }
   const auto& share = std::get<commit::DrainTask>(task);
   // Otherwise a node whose archive is an older copy could take the same share in every try.
-  if (!share.first_try) demand_log_end(*node_.archive, share.log_end, {log_patience, stop});
+  if (!share.first_try) demand_log_end(*node_.archive, share.log_end, patience);
   return drain(node_, drains_, share, signals.hold, stop);
 }
 

@@ -17,7 +17,9 @@ class TaskRunner {
   using Compare = std::function<void(const archive::Patience&)>;
 
   TaskRunner(Resources& node, OwnArchive& archive, ArchiveWatch& watch, Indexer& indexer, Compare compare)
-      : node_(node), archive_(archive), watch_(watch), indexer_(indexer), compare_(std::move(compare)) {}
+      : node_(node), archive_(archive), watch_(watch), indexer_(indexer), compare_(std::move(compare)) {
+    watch_.follow_reads(checker_.archive());
+  }
 
   /// `done` runs on the task's thread, with a token that says whether the task was cancelled.
   void start(commit::TaskId id, commit::Task task,

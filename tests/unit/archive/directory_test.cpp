@@ -1,6 +1,9 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include "archive/log.hpp"
+#include "base/threads.hpp"
 #include "servers.hpp"
 
 namespace cairn::archive::test {
@@ -54,7 +57,7 @@ std::vector<fs::path> uploads_in(const fs::path& root) {
 TEST_F(Directory, ObjectsArePlainFilesAndLeaveNothingBehind) {
   EXPECT_EQ(read_file(root / "data/1/a"), "stored");
   archive->remove("data/1/a", patient);
-  EXPECT_FALSE(fs::exists(root / "data"));
+  EXPECT_TRUE(fs::is_empty(root / "data")) << "it stays, with what the administrator has set on it";
   EXPECT_THAT(uploads_in(root), testing::IsEmpty());
 }
 
@@ -100,6 +103,31 @@ TEST_F(Directory, WhatADeadWriterLeftInAnotherFolderIsSwept) {
   EXPECT_THAT(entries_of(root / "data"), testing::ElementsAre(root / "data/1"));
   EXPECT_EQ(archive->get("data/1/a", patient), "stored");
   EXPECT_THAT(uploads_in(root), testing::IsEmpty());
+}
+
+TEST_F(Directory, CallsEndThoughTheFileSystemHangsAndDoNothingLater) {
+  const auto threads = [] { return entries_of("/proc/self/task").size(); };
+  const std::size_t before = threads();
+  // Each of the calls opens the first entry, and a pipe does not open until it has a writer.
+  const fs::path pipe = root / "log/00000000000000000000";
+  fs::rename(pipe, root / "log/00000000000000000001");
+  ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  EXPECT_THROW(archive->get("absent", hasty), Unavailable);
+  EXPECT_THROW(archive->get_range("absent", 0, 1, hasty), Unavailable);
+  EXPECT_THROW(archive->list("data/", hasty), Unavailable);
+  const auto cancelled = [](const std::function<void(const Patience&)>& call) {
+    std::stop_source source;
+    const std::jthread timer([&] { sleep_for(100ms, {}), source.request_stop(); });
+    call(task_patience(source.get_token()));
+  };
+  EXPECT_THROW(cancelled([&](const Patience& own) { archive->put("b", one_part("x"), own); }), Unavailable);
+  EXPECT_THROW(cancelled([&](const Patience& own) { archive->create("b", "x", own); }), Unavailable);
+  EXPECT_THROW(cancelled([&](const Patience& own) { archive->remove("data/1/a", own); }), Unavailable);
+
+  const Descriptor writer = open_file(pipe, O_RDWR);
+  EXPECT_TRUE(eventually([&] { return threads() <= before; }));
+  EXPECT_EQ(archive->get("data/1/a", patient), "stored");
+  EXPECT_EQ(archive->get("b", patient), std::nullopt);
 }
 
 TEST_F(Directory, UnfinishedUploadsAreUnlistedAndOldOnesAreSwept) {

@@ -19,7 +19,7 @@ TEST(Nfs, NothingIsAbsentOrLeftBehindOnTheWordOfACache) {
   initialise_log(*archive, patient);
 
   // What another host has written shows a folder at a time.
-  Spy spy;
+  Spy spy(true);
   spy.on_refresh = [&](const fs::path& folder) {
     if (folder == root) fs::create_directory(root / "data");
     if (folder == root / "data" && exists(folder)) fs::create_directory(root / "data/1");

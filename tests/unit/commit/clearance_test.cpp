@@ -41,6 +41,17 @@ class Clearances : public testing::Test {
     rig.pass(1s);
   }
 
+  void make_run_active() {
+    Ledger ledger(rig.catalog);
+    Record record = ledger.at(txn_of(3));
+    record.totals.footprint = MiB;
+    record.times.decided = 1s;
+    ledger.save(record);
+    rig.store(ledger.take_changes());
+    rig.fail_over();
+    rig.pass(1s);
+  }
+
   /// A put waits for that version's eviction for at most that long.
   bool clears(VersionId version, Millis within = 0ms) {
     const TxnId txn = txn_of(version);
@@ -357,6 +368,7 @@ TEST_F(Clearances, AWriterThatGetsOnBesideANodeThatWaitsIsNotRefused) {
 }
 
 TEST_F(Clearances, ARestartPointGoesOnlyForAPut) {
+  make_run_active();
   const Answer answer = rig.ask(query::MayEvict{.ahead = {txn_of(2), txn_of(3)}});
   rig.settle();
   EXPECT_THAT(answer.spared, testing::ElementsAre(txn_of(3)));
@@ -364,6 +376,15 @@ TEST_F(Clearances, ARestartPointGoesOnlyForAPut) {
   EXPECT_FALSE(clears(3, 200ms));
   end_look(3);
   EXPECT_TRUE(clears(3));
+}
+
+TEST_F(Clearances, AFinishedRunsRestartPointGoesLastForTheRoomAhead) {
+  make_run_active();
+  rig.coordinator->set_wall_clock(2h);
+  rig.pass(1s);
+  const Answer answer = rig.ask(query::MayEvict{.ahead = {txn_of(3)}});
+  EXPECT_THAT(answer.spared, testing::IsEmpty());
+  EXPECT_THAT(answer.bases, testing::ElementsAre(txn_of(3)));
 }
 
 TEST_F(Clearances, TheWaitStopsTheDeadlineOnlyOfJobsWithShardsInLine) {

@@ -127,6 +127,21 @@ TEST_F(Sweeps, StraysAreSoughtOnlyWhereTheRecordsAllow) {
   EXPECT_THAT(ended(), ElementsAre(txn_of(1), txn_of(6)));
 }
 
+TEST_F(Sweeps, ALostVersionsPacksGoWithItsRun) {
+  add(1, State::pruned);
+  add(2, State::lost);
+  Ledger ledger(rig.catalog);
+  for (const VersionId version : {1, 2}) {
+    Record record = ledger.at(txn_of(version));
+    record.run = grave_name("run", txn_of(2));
+    ledger.save(record);
+  }
+  rig.store(ledger.take_changes());
+  folders = {txn_of(2)};
+  serve(10s);
+  EXPECT_THAT(ended(), ElementsAre(txn_of(2)));
+}
+
 TEST_F(Sweeps, AnUploadIsFoundHoweverLateAndAtLittleCost) {
   constexpr VersionId pruned = 100'000;
   for (VersionId version = 1; version <= pruned; ++version) add(version, State::pruned);

@@ -20,12 +20,14 @@ class MemoryArchive final : public archive::Archive {
   void put_stream(const std::string& name, const archive::Content& content, const Patience&) override {
     if (name == paused_put && !has_paused_.exchange(true)) before_put();
     const std::lock_guard lock(mutex_);
+    demand_room();
     ++puts[name];
     objects_[name].assign(text_of(content.open()()));
   }
   std::string create(const std::string& name, const std::string& bytes, const Patience&) override {
     if (const auto pause = std::exchange(before_create, {})) pause();
     const std::lock_guard lock(mutex_);
+    demand_room();
     return objects_.try_emplace(name, bytes).first->second;
   }
   std::optional<std::string> get(const std::string& name, const Patience&) override {
@@ -57,6 +59,9 @@ class MemoryArchive final : public archive::Archive {
     if (folder == unsynced) fail(Errc::unavailable, "it cannot be synced");
   }
 
+  /// Another user takes all files that the quota has left.
+  void fill_up() { most_objects_ = objects_.size(); }
+
   std::set<std::string> unreadable;
   std::string unsynced;
   std::map<std::string, int> puts;
@@ -65,6 +70,12 @@ class MemoryArchive final : public archive::Archive {
   std::function<void()> before_put;  ///< Is called before the first put of that name.
 
  private:
+  // An upload to a directory takes two files.
+  void demand_room() const {
+    if (objects_.size() + 2 > most_objects_) fail(Errc::unavailable, "it is full");
+  }
+
+  std::size_t most_objects_ = SIZE_MAX;
   std::atomic<bool> has_paused_ = false;
   std::mutex mutex_;
   std::map<std::string, std::string> objects_;
@@ -113,6 +124,18 @@ TEST_F(Publishing, AnUnreadableEntryIsAGapAndGoesOnlyAfterTheMend) {
   EXPECT_EQ(audit(store, {1, 6, 7}, {}).gap, std::nullopt);
   for (std::uint64_t position = 2; position < 7; ++position)
     EXPECT_NE(store.get(log_name(position), {}).has_value(), store.unreadable.contains(log_name(position)));
+}
+
+TEST_F(Publishing, SeveralPrunesEnterAnArchiveThatHasNoFileLeft) {
+  audit(store, {1, 0, 2}, {});
+  commit::LogPayload payload = payload_of(1);
+  payload.records = {commit::sample_record()};
+  payload.records[0].state = State::pruned;
+  for (std::uint64_t position = 2; position < 6; ++position) {
+    store.fill_up();
+    EXPECT_THROW(publish(store, {1, position, payload_of(1)}, {}, {}), Unavailable);
+    EXPECT_EQ(publish(store, {1, position, payload}, {}, {}).position, position + 1);
+  }
 }
 
 TEST_F(Publishing, AnUnreadableBulletinHoldsUpNoCoordinator) {
