@@ -120,10 +120,10 @@ void stream_between_threads(Tls tls, int pairs) {
   for (int i = 0; i < pairs; ++i) {
     End &sender = *senders[i], &receiver = *receivers[i];
     const Address address =
-        loopback(accept_on(loopback(0), receiver.loops, receiver.loops,
+        loopback(accept_on(loopback(0), {&receiver.loops, &receiver.loops, &receiver.loops},
                            [&](auto&, auto plain) { receiver.start(std::move(plain), serving); }));
     sender.loops.next()->post([&, address] {
-      sender.dialing = dial(*sender.loops.next(), address, false,
+      sender.dialing = dial(*sender.loops.next(), address, Traffic::bulk,
                             [&](auto plain) { sender.start(std::move(plain.value()), asking); });
     });
   }

@@ -22,6 +22,19 @@ NodeId NodeSearch::next(NodeId failed, const Membership& members, const std::fun
       doubted.push_back(node);
     }
   }
+  const auto kin = [&](NodeId node) {
+    std::pair<int, int> shared;
+    for (const NodeId other : tried_) {
+      if (other >= members.size()) continue;
+      shared.first += members[other].rack == members[node].rack;
+      shared.second += members[other].address.host == members[node].address.host;
+    }
+    return shared;
+  };
+  if (!fresh.empty())
+    std::erase_if(fresh, [&, least = kin(std::ranges::min(fresh, {}, kin))](NodeId node) {
+      return kin(node) != least;
+    });
   // A long row of dead nodes would cost a writer its lease, so usable ones come between them.
   const bool ventures = ++moves_ % 3 == 0;
   for (const auto* nodes :
@@ -29,6 +42,12 @@ NodeId NodeSearch::next(NodeId failed, const Membership& members, const std::fun
     if (!nodes->empty()) return (*nodes)[random % nodes->size()];
   }
   return failed;
+}
+
+Millis back_off(Millis first, std::size_t doublings, Millis longest) {
+  const Millis growth =
+      std::max(0ms, std::min(first * (1 << std::min<std::size_t>(doublings, 16)), longest) - first);
+  return first + growth - Millis(random_u64() % (growth.count() / 3 + 1));
 }
 
 }  // namespace cairn

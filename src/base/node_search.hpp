@@ -4,6 +4,7 @@
 #include <functional>
 #include <set>
 
+#include "base/clock.hpp"
 #include "base/membership.hpp"
 
 namespace cairn {
@@ -13,7 +14,8 @@ namespace cairn {
 /// tend to have neighbouring numbers.
 class NodeSearch {
  public:
-  /// The node to try after `failed`. Those that are not `usable` get about every third turn.
+  /// The node to try after `failed`. Those that are not `usable` get about every third turn. Racks and hosts
+  /// that have not been tried go first.
   NodeId next(NodeId failed, const Membership& members, const std::function<bool(NodeId)>& usable,
               std::uint64_t random);
   /// A node has served, so the next failure starts a new search.
@@ -24,5 +26,9 @@ class NodeSearch {
   std::set<NodeId> tried_;
   std::uint32_t moves_ = 0;
 };
+
+/// The pause before a next try: `first`, doubled so many times, up to `longest`. Its growth is partly random,
+/// so that a job's ranks do not all come at once.
+Millis back_off(Millis first, std::size_t doublings, Millis longest);
 
 }  // namespace cairn

@@ -47,7 +47,8 @@ std::shared_ptr<net::Channel> Catalog::channel(const Request& request) {
   auto& channel = channels_[{request.to, is_bulk(request.body)}];
   if (!channel)
     channel = network_.connect(book_.at(request.to).address,
-                               {.check_node = std::bind_front(&NodeCheck::require, node_check_, request.to)});
+                               {.check_node = std::bind_front(&NodeCheck::require, node_check_, request.to),
+                                .traffic = net::Traffic::control});
   return channel;
 }
 

@@ -15,6 +15,8 @@ constexpr Millis served_lately = 30s;
 
 // Well below a writer's beat.
 constexpr Millis longest_unanswered = 150ms;
+// A home looks at no more of its parties' timers in a millisecond.
+constexpr std::size_t swept_per_ms = 64;
 
 constexpr std::size_t unsettled_per_beat = 512;
 constexpr std::size_t most_open = 32'768;
@@ -121,6 +123,7 @@ void Relay::take_verdict(PartyId party, const Verdict& verdict) {
   if (entry.kept_back && !verdict.final() && entry.verdict && verdict.allowed < entry.verdict->allowed)
     changed_.insert(party);
   entry.verdict = verdict;
+  recount(entry);
   // The next coordinator must count it at once, though the party has yet to say so itself.
   entry.report->admitted |= !verdict.final();
   if (!entry.report->gone) {
@@ -166,6 +169,7 @@ void Relay::receive(PeerId peer, ReportNotice notice) {
     if (entry.report) restore_keys(*entry.report, notice.report);
     entry.kept_back = routine(entry, notice.report);
     entry.report = std::move(notice.report);
+    recount(entry);
     if (!entry.kept_back || due(entry)) changed_.insert(party);
   }
   if (leaving) return lose(party);
@@ -201,12 +205,6 @@ void Relay::disconnected(PeerId peer) {
   for (const PartyId party : lost) lose(party);
 }
 
-void Relay::renew(const std::set<PeerId>& peers) {
-  for (auto& [party, entry] : entries_) {
-    if (entry.report && peers.contains(entry.peer)) entry.heard = now_;
-  }
-}
-
 void Relay::keys_arrived(PartyId party, bool all, bool revised) {
   Entry& entry = entries_[party];
   entry.has_keys = all;
@@ -226,10 +224,17 @@ void Relay::pass(Millis elapsed) {
   owes_batch_ |= std::exchange(crowd_waits_, false);
   // The rulings that have waited through such a pause are as old as it.
   if (elapsed >= served_lately && term_ != 0) restart_session();
+  if (now_ - swept_ >= Millis(entries_.size() / swept_per_ms)) sweep();
+}
+
+void Relay::sweep() {
+  swept_ = now_;
+  const std::set<PeerId> renewed = std::exchange(renewed_, {});
   // The coordinator adds its own grace, and the two together make the lease.
   const Millis limit = std::max(lease_ - timing::return_grace / 2, lease_ / 2);
   std::vector<PartyId> silent;
   for (auto& [party, entry] : entries_) {
+    if (entry.report && renewed.contains(entry.peer)) entry.heard = now_;
     if (entry.unanswered && now_ - *entry.unanswered >= longest_unanswered) notify(party, entry);
     if (now_ - entry.heard > limit && !(entry.report && entry.report->gone)) silent.push_back(party);
     if (entry.kept_back && due(entry)) changed_.insert(party);
@@ -264,20 +269,20 @@ Relay::Receipts Relay::receipts_of(const std::vector<PartyId>& writers,
   return all;
 }
 
+void Relay::recount(Entry& entry) {
+  if (entry.counted && --stages_.at(*entry.counted) == 0) stages_.erase(*entry.counted);
+  entry.counted.reset();
+  if (entry.report && !entry.report->gone && entry.report->writing && entry.verdict &&
+      !entry.verdict->final())
+    ++stages_[entry.counted.emplace(entry.verdict->txn, stage_of(*entry.report->writing))];
+}
+
 bool Relay::receipt_can_wait(PartyId party) const {
-  const auto writing_of = [](const Entry& entry) -> const Writing* {
-    const bool admitted = entry.report && !entry.report->gone && entry.verdict && !entry.verdict->final();
-    return admitted && entry.report->writing ? &*entry.report->writing : nullptr;
-  };
   const Entry& entry = entries_.at(party);
-  const Writing* writing = writing_of(entry);
-  if (writing == nullptr || !writing->receipt || writing->abort || writing->wanted > entry.verdict->allowed)
-    return false;
-  return std::ranges::any_of(entries_, [&](const auto& other) {
-    const Writing* unfinished = writing_of(other.second);
-    return unfinished != nullptr && stage_of(*unfinished) < stage_of(*writing) &&
-           other.second.verdict->txn == entry.verdict->txn;
-  });
+  if (!entry.counted) return false;
+  const Writing& writing = *entry.report->writing;
+  return writing.receipt && !writing.abort && writing.wanted <= entry.verdict->allowed &&
+         stages_.lower_bound({entry.counted->first, 0})->first < *entry.counted;
 }
 
 bool Relay::joins_crowd(PartyId party) const {
@@ -301,7 +306,7 @@ bool Relay::gathers() const {
 }
 
 Relay::Effects Relay::take(std::optional<NodeFacts> facts) {
-  if (!facts && !owes_batch_ && gathers()) return std::exchange(effects_, {});
+  if (!facts && !owes_batch_ && (!window_.open() || gathers())) return std::exchange(effects_, {});
   if (!facts && !changed_.empty() &&
       std::ranges::all_of(changed_, std::bind_front(&Relay::joins_crowd, this))) {
     std::ranges::copy(std::exchange(changed_, {}), std::back_inserter(unhurried_));
@@ -396,9 +401,13 @@ void Relay::lose(PartyId party) {
     return forget(party);
   }
   if (!std::exchange(entry.report->gone, true)) changed_.insert(party);
+  recount(entry);
 }
 
 void Relay::forget(PartyId party) {
+  Entry& entry = entries_.at(party);
+  entry.report.reset();
+  recount(entry);
   entries_.erase(party);
   changed_.erase(party);
   effects_.forgotten.push_back(party);

@@ -43,7 +43,7 @@ class Relay {
   void receive(PeerId peer, ReportNotice notice);
   void disconnected(PeerId peer);
   /// These connections' processes have shown life in another way than by a report.
-  void renew(const std::set<PeerId>& peers);
+  void renew(std::set<PeerId> peers) { renewed_.merge(peers); }
   /// Some of the party's keys have come. Its receipt is passed on only when the node holds `all`.
   void keys_arrived(PartyId party, bool all, bool revised = false);
   void finished(TaskId task, TaskResult result);
@@ -69,6 +69,9 @@ class Relay {
   std::size_t parties() const { return entries_.size(); }
 
  private:
+  /// A version, and how far a rank has got in it.
+  using Stage = std::pair<TxnId, int>;
+
   struct Entry {
     std::optional<Report> report;  ///< Keys can come before it.
     PeerId peer = 0;
@@ -81,12 +84,17 @@ class Relay {
     std::uint64_t wanted = 0;          ///< As last passed on.
     bool kept_back = false;            ///< The coordinator lacks some routine progress.
     std::optional<Millis> unanswered;  ///< Since when.
+    std::optional<Stage> counted;      ///< Its place in `stages_`.
 
     /// Whether the keys that go with its receipt are here.
     bool keyed() const;
   };
 
   void restart_session();
+  /// Call it whenever the entry's report or verdict has changed.
+  void recount(Entry& entry);
+  /// Sees to the parties' timers.
+  void sweep();
   /// Whether the party's news is only a receipt, while another of the version's ranks here has yet to get as
   /// far.
   bool receipt_can_wait(PartyId party) const;
@@ -122,10 +130,13 @@ class Relay {
   Millis served_{0};
   Millis beaten_{0};
   Millis batched_{0};
+  Millis swept_{0};
   std::string halted_;
   ClusterMap map_;
 
   std::map<PartyId, Entry> entries_;
+  std::map<Stage, std::size_t> stages_;  ///< How many admitted ranks are at each.
+  std::set<PeerId> renewed_;             ///< Since the last sweep.
   std::set<PartyId> changed_;
   std::vector<PartyId> unhurried_;  ///< They go with the next batch, but are no reason for one.
   std::map<TxnId, OpenCopy> copies_;

@@ -17,9 +17,10 @@ struct Network::Impl {
 
   const std::shared_ptr<const Identity> identity;
   Loops loops;
-  std::mutex mutex;  ///< Guards the next three.
+  std::mutex mutex;  ///< Guards the next four.
   std::optional<Loops> receivers;
   std::optional<Loops> express;
+  std::optional<Loops> control;
   bool stopped = false;
 };
 
@@ -32,7 +33,8 @@ std::uint16_t Network::listen(const Address& address, ServerHooks hooks) {
   const std::lock_guard lock(impl_->mutex);
   if (impl_->stopped) fail(Errc::io, "cannot listen on {}: the network has stopped", to_string(address));
   if (!impl_->express) impl_->express.emplace(1 + impl_->loops.size() / tuning::threads_per_express);
-  return accept_on(address, impl_->loops, *impl_->express,
+  if (!impl_->control) impl_->control.emplace(1);
+  return accept_on(address, {&impl_->loops, &*impl_->express, &*impl_->control},
                    make_server(impl_->identity, address.host, std::move(hooks)));
 }
 
@@ -73,6 +75,7 @@ void Network::stop() {
     const std::lock_guard lock(impl_->mutex);
     impl_->stopped = true;
   }
+  if (impl_->control) impl_->control->stop();
   if (impl_->express) impl_->express->stop();
   impl_->loops.stop();
   if (impl_->receivers) impl_->receivers->stop();

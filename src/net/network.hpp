@@ -117,6 +117,13 @@ class Channel {
   virtual Instant last_heard() const = 0;
 };
 
+/// A server gives each kind of connection threads of its own.
+enum class Traffic : std::uint8_t {
+  bulk,
+  express,  ///< Small calls that someone waits for.
+  control,  ///< What keeps a coordinator in office. It waits behind no client's handshake.
+};
+
 struct ChannelHooks {
   /// An exception from it breaks the connection.
   std::function<void(Incoming)> on_notice;
@@ -132,8 +139,7 @@ struct ChannelHooks {
   std::function<void(const NodeName&)> check_node;
   /// The server has refused the handshake. If this returns false, that fails the calls as Unavailable.
   std::function<bool(const Status&)> heeds_refusal;
-  /// For small calls that someone waits for. The server gives them threads that move no bulk bytes.
-  bool express = false;
+  Traffic traffic = Traffic::bulk;
 };
 
 class Network {

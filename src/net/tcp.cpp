@@ -35,19 +35,24 @@ void set_option(int socket, int level, int option, int value) {
   ::setsockopt(socket, level, option, &value, sizeof value);
 }
 
-/// Queues that heed this mark let its packets pass others, too.
-void mark_express(int socket) {
-  set_option(socket, IPPROTO_IP, IP_TOS, IPTOS_LOWDELAY);
-  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, IPTOS_LOWDELAY);
+/// By Traffic. Queues that heed these let the marked packets pass others, too.
+constexpr std::array marks{0, IPTOS_LOWDELAY, IPTOS_LOWDELAY | IPTOS_RELIABILITY};
+
+void mark(int socket, Traffic traffic) {
+  if (traffic == Traffic::bulk) return;
+  const int value = marks.at(static_cast<std::size_t>(traffic));
+  set_option(socket, IPPROTO_IP, IP_TOS, value);
+  set_option(socket, IPPROTO_IPV6, IPV6_TCLASS, value);
 }
 
 /// By its first packet, since a connection gets its thread before any byte has come.
-bool is_express(int accepted) {
+Traffic traffic_of(int accepted) {
   std::array<std::uint8_t, 256> packet{};
   socklen_t size = packet.size();
   ::getsockopt(accepted, IPPROTO_TCP, TCP_SAVED_SYN, packet.data(), &size);
   const int traffic_class = packet[0] >> 4 == IPVERSION ? packet[1] : packet[0] << 4 | packet[1] >> 4;
-  return IPTOS_DSCP(traffic_class) == IPTOS_LOWDELAY;
+  const auto* found = std::ranges::find(marks, IPTOS_DSCP(traffic_class));
+  return found == marks.end() ? Traffic::bulk : static_cast<Traffic>(found - marks.begin());
 }
 
 /// The address as the other end would write it.
@@ -261,8 +266,8 @@ class TcpStream final : public Stream {
 /// Its handlers hold it weakly, so dropping it cancels whatever it is waiting for.
 class Dialer : public std::enable_shared_from_this<Dialer> {
  public:
-  Dialer(asio::io_context& context, bool express, Callback<std::unique_ptr<Stream>> done)
-      : socket_(context), express_(express), done_(std::move(done)) {}
+  Dialer(asio::io_context& context, Traffic traffic, Callback<std::unique_ptr<Stream>> done)
+      : socket_(context), traffic_(traffic), done_(std::move(done)) {}
 
   void start(const Address& address, NameLookups& names) {
     if (address.host.starts_with(on_host_prefix)) return start_on_host(address);
@@ -316,22 +321,21 @@ class Dialer : public std::enable_shared_from_this<Dialer> {
     set_option(socket_.native_handle(), SOL_SOCKET, SO_TIMESTAMPNS, 1);
     // Each step of a handshake is answered at once, so no packet need only acknowledge one.
     set_option(socket_.native_handle(), IPPROTO_TCP, TCP_QUICKACK, 0);
-    if (express_) mark_express(socket_.native_handle());
+    mark(socket_.native_handle(), traffic_);
     socket_.async_connect(endpoint, tried);
   }
 
   tcp::socket socket_;
-  const bool express_;
+  const Traffic traffic_;
   std::vector<tcp::endpoint> untried_;
   Callback<std::unique_ptr<Stream>> done_;
 };
 
 class Listener final : public Resident, public std::enable_shared_from_this<Listener> {
  public:
-  Listener(Loop& loop, Loops& loops, Loops& express, const tcp& protocol, bool on_host, OnAccept on_accept)
+  Listener(Loop& loop, const LoopsByKind& loops, const tcp& protocol, bool on_host, OnAccept on_accept)
       : loop_(loop),
         loops_(loops),
-        express_(express),
         protocol_(protocol),
         on_host_(on_host),
         on_accept_(std::move(on_accept)) {}
@@ -379,9 +383,9 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
     if (on_host_ && !same_user(*accepted)) return;
     // Only servers set this: a client that is held back may rightly see no room for longer.
     set_option(accepted->get(), IPPROTO_TCP, TCP_USER_TIMEOUT, Millis(2 * tuning::keepalive).count());
-    const bool express = is_express(accepted->get());
-    if (express) mark_express(accepted->get());
-    const auto& target = (express ? express_ : loops_).next();
+    const Traffic traffic = traffic_of(accepted->get());
+    mark(accepted->get(), traffic);
+    const auto& target = loops_.at(static_cast<std::size_t>(traffic))->next();
     target->post([target, accepted, protocol = protocol_, on_host = on_host_, on_accept = on_accept_] {
       tcp::socket socket(target->context());
       if (!assign(socket, protocol, std::move(*accepted)))
@@ -390,8 +394,7 @@ class Listener final : public Resident, public std::enable_shared_from_this<List
   }
 
   Loop& loop_;
-  Loops& loops_;
-  Loops& express_;
+  const LoopsByKind loops_;
   tcp protocol_;
   bool on_host_;
   OnAccept on_accept_;
@@ -407,14 +410,14 @@ tcp::endpoint resolve_now(const Address& address) {
 
 }  // namespace
 
-std::shared_ptr<void> dial(Loop& loop, const Address& address, bool express,
+std::shared_ptr<void> dial(Loop& loop, const Address& address, Traffic traffic,
                            Callback<std::unique_ptr<Stream>> done) {
-  auto dialer = std::make_shared<Dialer>(loop.context(), express, std::move(done));
+  auto dialer = std::make_shared<Dialer>(loop.context(), traffic, std::move(done));
   dialer->start(address, loop.names());
   return dialer;
 }
 
-std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, OnAccept on_accept) {
+std::uint16_t accept_on(const Address& address, const LoopsByKind& loops, OnAccept on_accept) {
   const std::string what = "cannot listen on " + to_string(address);
   tcp::endpoint endpoint = resolve_now(address);
   const auto listening = std::make_shared<Descriptor>(open_socket(endpoint.protocol()));
@@ -425,9 +428,9 @@ std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, On
       ::getsockname(number, endpoint.data(), &size) != 0)
     fail_errno(what);
 
-  Loop& loop = *express.next();
+  Loop& loop = *loops.back()->next();
   const auto listener =
-      std::make_shared<Listener>(loop, loops, express, endpoint.protocol(), false, std::move(on_accept));
+      std::make_shared<Listener>(loop, loops, endpoint.protocol(), false, std::move(on_accept));
   if (!loop.post([listener, listening] { listener->start(std::move(*listening)); }))
     fail(Errc::io, "{}: the network has stopped", what);
   return endpoint.port();
@@ -440,7 +443,8 @@ void accept_on_host(const Address& address, Loops& loops, Millis time,
   const auto listening = std::make_shared<Descriptor>(open_on_host(::bind, address));
   if (!*listening || ::listen(listening->get(), backlog) != 0) return;
   Loop& loop = *loops.next();
-  const auto listener = std::make_shared<Listener>(loop, loops, loops, tcp::v4(), true, make_server());
+  const auto listener =
+      std::make_shared<Listener>(loop, LoopsByKind{&loops, &loops, &loops}, tcp::v4(), true, make_server());
   loop.post([=] {
     listener->start(std::move(*listening));
     listener->close_after(time);

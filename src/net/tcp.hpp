@@ -3,21 +3,25 @@
 
 #include "base/config.hpp"
 #include "net/loop.hpp"
+#include "net/network.hpp"
 #include "net/stream.hpp"
 
 namespace cairn::net {
 
 /// Looks up the name in the background, and tries its addresses in turn. Call it on the loop's thread,
 /// where `done` runs later. Dropping the result, on that thread too, gives up without calling `done`.
-[[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address, bool express,
+[[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address, Traffic traffic,
                                          Callback<std::unique_ptr<Stream>> done);
 
 /// Runs on the thread of the loop to which the stream belongs.
 using OnAccept = std::function<void(const std::shared_ptr<Loop>&, std::unique_ptr<Stream>)>;
 
+/// By Traffic.
+using LoopsByKind = std::array<Loops*, 3>;
+
 /// Accepts connections and spreads each kind over its loops, until those stop. Returns the port. Throws
 /// IoError.
-std::uint16_t accept_on(const Address& address, Loops& loops, Loops& express, OnAccept on_accept);
+std::uint16_t accept_on(const Address& address, const LoopsByKind& loops, OnAccept on_accept);
 
 /// An abstract socket, which no network carries and the kernel frees with its process. `dial` takes it too.
 /// Neither end talks to another user.

@@ -6,6 +6,7 @@
 
 #include "base/interrupt.hpp"
 #include "base/units.hpp"
+#include "client/cluster/protocol.hpp"
 #include "client/launch/self.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/protocol/validate.hpp"
@@ -124,7 +125,11 @@ Home::Contact Home::contact(NodeId node) {
   const std::uint64_t number = ++contacts_;
   net::ChannelHooks hooks{.on_notice = [=, this](const net::Incoming& message) { hear(number, message); },
                           .on_broken = [=, this](const Status& why) { broken(number, node, why); },
-                          .on_connected = [=, this] { move_to(number); },
+                          .on_connected =
+                              [=, this] {
+                                const std::lock_guard lock(mutex_);
+                                if (home_broken_) move_to(number);
+                              },
                           .waits_forever = true};
   return {node, number, session_.links.connect(node, std::move(hooks)), after(lease_)};
 }
@@ -161,6 +166,7 @@ void Home::hear(std::uint64_t number, const net::Incoming& message) {
   lease_ = notice.lease;
   date_ = notice.date;
   home_in_touch_ = notice.in_touch;
+  home_broken_ = false;
   if (notice.in_touch) {
     in_touch_ = Clock::now();
     search_.end();
@@ -193,6 +199,7 @@ void Home::broken(std::uint64_t number, NodeId node, const Status& why) {
   trouble_ = why;
   // A claim would otherwise go on searching only after its next heartbeat.
   if (is_broken(home_)) home_in_touch_ = false;
+  home_broken_ |= is_broken(home_);
   tick_within(tick_period);
   wake_all();
   session_.links.suspect(node);
@@ -200,25 +207,47 @@ void Home::broken(std::uint64_t number, NodeId node, const Status& why) {
   if (search_.moves() < session_.links.size()) try_another();
 }
 
+// The more connections it holds, the longer until the next. Nodes that are merely busy would otherwise get
+// more handshakes the further they fall behind.
 void Home::try_another() {
-  since_try_ = 0ms;
   const NodeId failed = candidates_.empty() ? home_.node : candidates_.back().node;
-  candidates_.emplace_back(contact(session_.links.next_in(search_, failed))).channel->open();
+  NodeId node = session_.links.next_in(search_, failed);
+  if (node == home_.node) node = session_.links.next_in(search_, node);
+  until_try_ = back_off(commit::timing::home_silence, candidates_.size() + former_homes_.size(), lease_ / 4);
+  if (std::ranges::count(candidates_, node, &Contact::node) == 0) {
+    const auto former = std::ranges::find(former_homes_, node, &Contact::node);
+    candidates_.emplace_back(former == former_homes_.end() ? contact(node) : *former).expires = after(lease_);
+  }
+  for (const Contact& candidate : candidates_) ask(candidate);
+}
+
+void Home::ask(const Contact& candidate) {
+  net::call(*candidate.channel, protocol::InTouch{}, lease_,
+            [this, number = candidate.number](const Result<Done>& answer) {
+              // A network that has stopped fails the call on this thread, which has the lock.
+              session_.network.schedule(0ms, [=, this] {
+                const std::lock_guard lock(mutex_);
+                if (answer.code() != Errc::unavailable) return move_to(number);
+                if (std::ranges::count(candidates_, number, &Contact::number) > 0)
+                  trouble_ = answer.failure();
+              });
+            });
 }
 
 void Home::move_to(std::uint64_t number) {
-  const std::lock_guard lock(mutex_);
   const auto chosen = std::ranges::find(candidates_, number, &Contact::number);
   if (chosen == candidates_.end()) return;
   session_.links.suspect(home_.node);
   session_.move_contact(home_.node, chosen->node);
+  std::erase_if(former_homes_, [number](const Contact& former) { return former.number == number; });
   former_homes_.emplace_back(std::exchange(home_, std::move(*chosen))).expires = Instant::max();
   // The oldest is the last that is known to have had the reports.
   if (former_homes_.size() > session_.links.size()) former_homes_.erase(former_homes_.begin() + 1);
   candidates_.clear();
   ++moves_;
-  since_try_ = 0ms;
+  until_try_ = std::max(until_try_, commit::timing::home_silence);
   unanswered_.reset();
+  home_broken_ = false;
   home_in_touch_ = true;
   for (auto& [id, party] : parties_) {
     party.standing.home = home_.node;
@@ -258,8 +287,8 @@ void Home::tick(Instant due) {
   for (auto* contacts : {&candidates_, &former_homes_})
     std::erase_if(*contacts, [now](const Contact& contact) { return contact.expires < now; });
   if (unanswered_) *unanswered_ += tick_period;
-  since_try_ += tick_period;
-  if (since_try_ > patience() && (unanswered_ > patience() || !home_in_touch_)) try_another();
+  until_try_ -= tick_period;
+  if (until_try_ < 0ms && (unanswered_ > patience() || !home_in_touch_)) try_another();
   // One writer's beats show whether the home lives. Further ones that only wait need just keep their leases.
   bool watched = false;
   Millis rest = lease_;

@@ -1,5 +1,6 @@
 // Keeps this process's writers and claims in touch with a home node. While the home is late, it goes on
-// getting the heartbeats, and other nodes are tried beside it. Whichever answers first is the home.
+// getting the heartbeats, and other nodes are tried beside it. The first that is in touch with a
+// coordinator becomes the home.
 #pragma once
 
 #include "client/cluster/session.hpp"
@@ -85,6 +86,8 @@ class Home {
   void hear(std::uint64_t number, const net::Incoming& message);
   void broken(std::uint64_t number, NodeId node, const Status& why);
   void try_another();
+  /// Moves there if the candidate is in touch.
+  void ask(const Contact& candidate);
   void move_to(std::uint64_t number);
   /// How long the home may leave a report unanswered before another node is tried.
   Millis patience() const;
@@ -107,9 +110,10 @@ class Home {
   NodeSearch search_;
   /// Both are counted in ticks, so that our own pause is not held against the home.
   std::optional<Millis> unanswered_;
-  Millis since_try_{0};
+  Millis until_try_{0};
   Millis slowest_answer_{0};  ///< Of late.
   bool home_in_touch_ = true;
+  bool home_broken_ = false;  ///< Then any node that answers is a better one.
   Instant in_touch_;
   commit::Date date_;
   Millis lease_ = ClusterConfig().lease;

@@ -21,8 +21,9 @@ std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   if (link) return link;
   // The first is its contact, so asking that one for news costs no handshake.
   if (lane == Lane::small && channels_.size() == 1) informant_ = node;
-  const net::ChannelHooks hooks = hooks_for(
-      node, {.on_broken = [this, node](const Status&) { suspect(node); }, .express = lane == Lane::small});
+  const net::ChannelHooks hooks =
+      hooks_for(node, {.on_broken = [this, node](const Status&) { suspect(node); },
+                       .traffic = lane == Lane::small ? net::Traffic::express : net::Traffic::bulk});
   link = lane == Lane::bulk_read ? network_.connect_for_bulk(address(node), hooks)
                                  : network_.connect(address(node), hooks);
   return link;

@@ -174,6 +174,12 @@ struct GetMap {
   commit::MapStamp known;
 };
 
+/// Fails as Unavailable unless the node would do as a home.
+struct InTouch {
+  static constexpr std::uint16_t type = 39;
+  using Reply = Done;
+};
+
 struct Recovered {
   RecoverReport report;  ///< Without `lost`, which would name a run once for each version.
   std::map<std::string, std::set<VersionId>> lost;

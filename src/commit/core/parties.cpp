@@ -86,6 +86,7 @@ Party* Parties::update(NodeId home, Report report, Millis now) {
     return nullptr;
   }
   if (fresh) party.arrived = now;
+  if (report.admitted && !report.gone && (fresh || party.standing == Standing::orphaned)) returned_ = now;
   if (!fresh && party.home != home)
     roster_.ruling(party.home).dismissed.emplace_back(report.party, party.report.serial);
   if (party.home != home || party.standing != Standing::present) party.told.reset();
@@ -121,13 +122,24 @@ std::vector<PartyId> Parties::take_lapsed(Millis now) {
   if (!lapses_.empty()) forget_told();
   std::vector<PartyId> lapsed;
   for (const auto& [id, when] : lapses_) {
-    if (when <= now) lapsed.push_back(id);
+    if (when <= now && (find(id)->standing == Standing::gone || !crowd_returns(when, now)))
+      lapsed.push_back(id);
   }
   for (const PartyId id : lapsed) {
     set_standing(*find(id), Standing::gone, now);
     lapses_.erase(id);
   }
   return lapsed;
+}
+
+bool Parties::crowd_returns(Millis due, Millis now) const {
+  return now - returned_ < silence_among(roster_.size(), timing::return_grace) &&
+         now - due < timing::report_life;
+}
+
+bool Parties::all_back(Millis now) const {
+  const Millis due = timing::time_to_return(roster_.size(), lease_);
+  return now > due && !crowd_returns(due, now);
 }
 
 void Parties::admit(Party& party, TxnId txn) {
@@ -189,7 +201,8 @@ void Parties::set_standing(Party& party, Standing standing, Millis now) {
     lapses_.erase(party.report.party);
   } else {
     lapses_[party.report.party] =
-        now + (standing == Standing::gone ? silence_among(roster_.size(), timing::return_grace) : lease_);
+        now + (standing == Standing::gone ? silence_among(roster_.size(), timing::return_grace)
+                                          : timing::time_to_return(roster_.size(), lease_));
   }
 }
 

@@ -60,6 +60,8 @@ class Parties {
   std::vector<PartyId> orphan_all_at(NodeId home, Millis now);
   /// Returns those whose time to come back has run out, each once.
   std::vector<PartyId> take_lapsed(Millis now);
+  /// Whether the parties of an earlier term have had their time to find this coordinator.
+  bool all_back(Millis now) const;
 
   /// From now on it counts as a writer of its job.
   void admit(Party& party, TxnId txn);
@@ -86,6 +88,8 @@ class Parties {
 
   /// Answers a report of an unknown party, unless it may bring that party in.
   bool turn_away(NodeId home, const Report& report, Millis now);
+  /// Whether others are still coming back, so that one who is `due` may only stand in line behind them.
+  bool crowd_returns(Millis due, Millis now) const;
   void set_standing(Party& party, Standing standing, Millis now);
   void forget(Party& party, std::optional<Status> refusal = {});
 
@@ -100,6 +104,7 @@ class Parties {
   PartyTable<Ended> ended_;  ///< Since `ended_since_`.
   PartyTable<Ended> ended_before_;
   Millis ended_since_{0};
+  Millis returned_{0};  ///< When an orphan or a party of an earlier term last came back.
   bool refused_ = false;
 };
 

@@ -31,6 +31,11 @@ constexpr Millis routine_report = 2s;   ///< The longest that a home keeps mere 
 constexpr Millis home_silence = 600ms;  ///< Then a writer picks another home.
 constexpr Millis return_grace = 1s;     ///< For a writer that left one home to turn up at another.
 constexpr Millis exit_grace = 500ms;    ///< For news that a run's owner has just exited.
+/// How long a party has to come back once the coordinator has lost its home. However short the lease, that
+/// home first has to notice, and to send it away.
+constexpr Millis time_to_return(std::size_t nodes, Millis lease) {
+  return std::max(lease, silence_among(nodes, out_of_touch + return_grace));
+}
 
 /// The oldest date with which a report can bring in a party. Its client renews the date well before.
 constexpr Millis report_life = 30s;

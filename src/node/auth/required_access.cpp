@@ -77,6 +77,7 @@ RequiredAccess demand_of(std::uint16_t type) {
       return {Access::write, txn_of<Evict>};
     case GetStatus::type:
     case GetMap::type:
+    case InTouch::type:
     case GetAuthority::type:
     // The coordinator judges these two.
     case commit::Ask::type:

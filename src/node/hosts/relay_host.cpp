@@ -46,6 +46,11 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
       });
   router.on_notice<protocol::Announce>(
       [this](const protocol::Announce& announce, const auto&) { follow(announce); });
+  serve_now<protocol::InTouch>(router, [this](protocol::InTouch) {
+    if (stalls_.set_aside()) fail(Errc::unavailable, "node {} says: it {}", node_.self, StallWatch::problem);
+    if (!contact().in_touch) fail(Errc::unavailable, "node {} says: {}", node_.self, problem_());
+    return Done{};
+  });
   serve_on<protocol::PutKeys>(shelving_, router, [this](const protocol::PutKeys& keys) {
     if (!shelf_.put(keys)) return Done{};
     feed([&] { relay_.keys_arrived(keys.party, shelf_.has_all(keys.party), keys.revised); });
@@ -64,7 +69,7 @@ void RelayHost::follow(const protocol::Announce& announce) {
       if (ruling.usual) pace_.hear(*ruling.usual);
       feed([&] { relay_.receive(std::move(ruling)); });
     };
-    channel_ = node_.links().connect(coordinator_, {hear});
+    channel_ = node_.links().connect(coordinator_, {.on_notice = hear, .traffic = net::Traffic::control});
   });
 }
 
@@ -109,7 +114,7 @@ void RelayHost::renew_leases(Instant since) {
   for (const auto& [id, peer] : writers_) {
     if (peer->process_heard() >= since) alive.insert(id);
   }
-  if (!alive.empty()) relay_.renew(alive);
+  relay_.renew(std::move(alive));
 }
 
 void RelayHost::run(const std::stop_token& stop) {

@@ -69,7 +69,7 @@ TEST_F(Calls, AnExpressCallPassesThreadsThatAreBusy) {
   };
   for (int thread = 0; thread < 2; ++thread) server.schedule(0ms, block);
   for (int thread = 0; thread < 2; ++thread) busy.take();
-  const auto express = client.connect(address, {.waits_forever = true, .express = true});
+  const auto express = client.connect(address, {.waits_forever = true, .traffic = Traffic::express});
   EXPECT_EQ(ask(*express, {echo, "a cell"}).code(), Errc::ok);
   release.set_value();
 }
