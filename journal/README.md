@@ -113,6 +113,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [lab-run](lab-run.md): With 8,000 writers on 64 nodes, packets cost more than metadata.
 - [many-ranks](many-ranks.md): A rank's fixed cost is the cost of waiting.
 - [first-version](first-version.md): A first version touches little more memory than its segment needs.
+- [failover-under-load](failover-under-load.md): Retries must fall as load rises.
 - [many-nodes](many-nodes.md): With hundreds of nodes, the coordinator's count of packets is what grows.
 - [restart-at-scale](restart-at-scale.md): The ranks of a crowded host restart through shared connections.
 - [metadata-scale](metadata-scale.md): Homes compress, merge and spill their writers' keys.

@@ -452,6 +452,11 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Nodes, disks and the network
 
+- [A large version was aborted while its repair advanced](repair-counts-as-lateness.md)
+- [One cut link stopped the repair of a third node](cut-link-stops-all-repair.md)
+- [A node behind a firewall or a wrong MTU aborted versions](half-reachable-node-counts-as-up.md)
+- [A lease ended before its rank had been told to move](lease-ends-before-a-rank-can-move.md)
+- [A failover never ended under many ranks](failover-never-ends-in-a-crowd.md)
 - [A node waits for a disk that was mounted once by mistake (open)](stray-mount-strands-the-folders.md)
 - [In an outage, the third replaced disk never started](third-new-disk-never-starts.md)
 - [A retired host came back as a rack of its own](host-added-again-loses-its-rack.md)

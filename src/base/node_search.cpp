@@ -27,7 +27,7 @@ NodeId NodeSearch::next(NodeId failed, const Membership& members, const std::fun
     for (const NodeId other : tried_) {
       if (other >= members.size()) continue;
       shared.first += members[other].rack == members[node].rack;
-      shared.second += members[other].address.host == members[node].address.host;
+      shared.second += members[other].host == members[node].host;
     }
     return shared;
   };

@@ -102,7 +102,7 @@ class ClientConnection final : public Connection {
   void start() {
     begin();
     dialing_ =
-        dial(*loop(), link_->address, link_->hooks.express, [this](Result<std::unique_ptr<Stream>> stream) {
+        dial(*loop(), link_->address, link_->hooks.traffic, [this](Result<std::unique_ptr<Stream>> stream) {
           const auto self = shared_from_this();
           dialing_.reset();
           if (!stream.ok()) return close(stream.failure());

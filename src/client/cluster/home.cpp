@@ -215,7 +215,9 @@ void Home::try_another() {
   if (node == home_.node) node = session_.links.next_in(search_, node);
   until_try_ = back_off(commit::timing::home_silence, candidates_.size() + former_homes_.size(), lease_ / 4);
   if (std::ranges::count(candidates_, node, &Contact::node) == 0) {
-    const auto former = std::ranges::find(former_homes_, node, &Contact::node);
+    const auto former = std::ranges::find_if(former_homes_, [&](const Contact& known) {
+      return known.node == node && known.channel->last_heard() + lease_ > Clock::now();
+    });
     candidates_.emplace_back(former == former_homes_.end() ? contact(node) : *former).expires = after(lease_);
   }
   for (const Contact& candidate : candidates_) ask(candidate);

@@ -49,7 +49,7 @@ NodeSessions::Arrival NodeSessions::arrive(const Batch& batch, Millis now) {
     if (batch.facts->pinned_bytes > node.facts.pinned_bytes) last_stored_ = now;
     if (batch.facts->owed_bytes < node.facts.owed_bytes) last_mended_ = now;
     const auto use_of = [](const NodeFacts& facts) {
-      return std::tuple(facts.capacity_bytes, facts.out_of_space, facts.disk_stalled);
+      return std::tuple(facts.capacity_bytes, facts.out_of_space, facts.disk_stalled, facts.unreachable);
     };
     if (use_of(node.facts) != use_of(*batch.facts)) ++resizings_;
     const bool verdict = batch.facts->slow != node.facts.slow;
@@ -115,28 +115,32 @@ std::vector<NodeId> NodeSessions::expire(Millis now, Millis flowing) {
 
 void NodeSessions::refresh(NodeId id) {
   const bool up = nodes_[id].connected && !nodes_[id].facts.disk_failed && !map_.members[id].retired() &&
-                  id != set_aside_;
+                  !set_aside_.contains(id);
   if (std::exchange(map_.nodes[id].up, up) == up) return;
   ++map_.stamp.serial;
   ++upheavals_;
 }
 
-// Only one, and only if the others make a stripe. Where storage that many share stalls, waiting is all that
-// helps.
-void NodeSessions::set_stalled_node_aside() {
-  const auto stalled = [this](NodeId id) { return nodes_[id].connected && nodes_[id].facts.disk_stalled; };
-  std::optional<NodeId> chosen = set_aside_ && stalled(*set_aside_) ? set_aside_ : std::nullopt;
-  for (NodeId id = 0; !chosen && id < nodes_.size(); ++id) {
-    if (map_.up(id) && stalled(id)) chosen = id;
-  }
-  if (chosen) {
+// Only while the others make a stripe. Only one for its disk, and only a minority for their reach: where what
+// many share has failed, waiting is all that helps.
+void NodeSessions::set_nodes_aside() {
+  const std::set<NodeId> before = std::exchange(set_aside_, {});
+  std::vector<NodeId> heard(before.begin(), before.end());
+  std::erase_if(heard, [this](NodeId id) { return !connected(id); });
+  std::ranges::copy(up_nodes(), std::back_inserter(heard));
+  const auto unreachable = [this](NodeId id) { return facts(id).unreachable; };
+  const bool few_unreachable = 2 * std::ranges::count_if(heard, unreachable) < std::ssize(heard);
+  bool any_stalled = false;
+  for (const NodeId id : heard) {
+    if (!(few_unreachable && unreachable(id)) && (any_stalled || !facts(id).disk_stalled)) continue;
     std::vector<NodeId> others = taking_nodes();
-    std::erase(others, *chosen);
-    if (map_.domains.sizes(others).size() <= limits::parity_shards) chosen.reset();
+    std::erase(others, id);
+    if (map_.domains.sizes(others).size() <= limits::parity_shards) continue;
+    any_stalled |= facts(id).disk_stalled;
+    set_aside_.insert(id);
+    refresh(id);
   }
-  const std::optional<NodeId> before = std::exchange(set_aside_, chosen);
-  if (before) refresh(*before);
-  if (chosen) refresh(*chosen);
+  for (const NodeId id : before) refresh(id);
 }
 
 // If too few would be left for a stripe, full nodes are not avoided, and writers wait as in any full buffer.
@@ -155,7 +159,7 @@ void NodeSessions::avoid_nodes() {
 void NodeSessions::choose_nodes() {
   // It runs again after a change of its own, so that it ends where nothing changes.
   const bool changed = std::exchange(chosen_at_, shape()) != shape();
-  if (changed) set_stalled_node_aside();
+  if (changed) set_nodes_aside();
   if (changed) avoid_nodes();
 }
 

@@ -137,7 +137,7 @@ class NodeSessions {
   std::uint64_t shape() const { return map_.stamp.serial + upheavals_ + resizings_; }
   void refresh(NodeId node);
   void compare_clocks();
-  void set_stalled_node_aside();
+  void set_nodes_aside();
   void avoid_nodes();
   LiveFacts live_facts() const;
   bool impaired(NodeId node) const { return !map_.up(node) || nodes_[node].facts.out_of_space; }
@@ -145,7 +145,7 @@ class NodeSessions {
 
   std::vector<Node> nodes_;
   ClusterMap map_;
-  std::optional<NodeId> set_aside_;  ///< It counts as down while its disk hangs.
+  std::set<NodeId> set_aside_;  ///< They count as down while their disks hang, or others cannot reach them.
   std::uint64_t upheavals_ = 1;
   std::uint64_t told_upheavals_ = 0;
   std::uint64_t damages_ = 0;

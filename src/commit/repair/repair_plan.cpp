@@ -16,6 +16,8 @@ constexpr std::size_t most_running = 4;
 constexpr std::size_t most_with_bases = 16;
 // Any change of the nodes ends this rest.
 constexpr Millis rest_while_nodes_are_down = 60s;
+// Time for a portion to be tried on several nodes, as some may be cut off from one that it needs.
+constexpr Millis tries_elsewhere = 10s;
 
 bool lacks_only_dead_nodes(const NodeSessions& roster, const Holding& holding) {
   const ClusterMap& map = roster.map();
@@ -156,7 +158,12 @@ void RepairPlan::advance(OpenVersions& versions) {
     const bool done = spread.advance(state_.tasks, state_.now);
     const Status trouble = spread.trouble();
     // One that keeps failing must not hold its place while others wait.
-    const bool yields = trouble.code == Errc::lost || (!trouble.ok() && due_.size() > most_running);
+    Millis& untroubled = due_.at(txn).untroubled;
+    if (trouble.ok()) untroubled = state_.now;
+    const bool hopeful =
+        trouble.ok() || (trouble.code == Errc::unavailable &&
+                         state_.now - std::max(untroubled, state_.roster.last_mended()) < tries_elsewhere);
+    const bool yields = trouble.code == Errc::lost || (!hopeful && due_.size() > most_running);
     if (!done && !yields) {
       ++entry;
       continue;

@@ -76,8 +76,10 @@ struct OpenVersion {  // NOLINT(clang-analyzer-optin.performance.Padding): there
   Loan loan;
   NodeSessions::Poll poll;  ///< Begun after its ranks had finished.
   std::optional<Millis> polled_at;
-  Status trouble;   ///< Why it is finished but cannot commit.
-  Millis stuck{0};  ///< For how long.
+  std::uint64_t held_bytes = 0;  ///< Of its shards, on all nodes together, once it is in trouble.
+  Millis advanced{0};            ///< When those last rose.
+  Status trouble;                ///< Why it is finished but cannot commit.
+  Millis stuck{0};               ///< For how long.
 
   std::uint64_t room() const { return ranks.room() + index_room; }
   bool grew_within(Millis time, Millis now) const {

@@ -103,6 +103,19 @@ struct FindCoordinator {
   using Reply = std::optional<Announce>;
 };
 
+/// Asks whether an Echo from the node that gets this reaches `node`.
+struct CallBack {
+  static constexpr std::uint16_t type = 111;
+  using Reply = bool;
+  NodeId node = 0;
+};
+
+struct Echo {
+  static constexpr std::uint16_t type = 112;
+  using Reply = std::string;
+  std::string padding;
+};
+
 /// A page of them, in the order of their transactions. An empty one is the end.
 struct GetTestimonies {
   static constexpr std::uint16_t type = 106;

@@ -34,6 +34,7 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
       pace_(pace),
       authorizer_(authorizer),
       problem_(std::move(problem)),
+      reach_(node, router),
       relay_(node.self, node.boot, node.config.lease) {
   router.on_notice<commit::ReportNotice>(
       [this](commit::ReportNotice notice, const std::shared_ptr<net::Peer>& peer) {
@@ -47,7 +48,7 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
   router.on_notice<protocol::Announce>(
       [this](const protocol::Announce& announce, const auto&) { follow(announce); });
   serve_now<protocol::InTouch>(router, [this](protocol::InTouch) {
-    if (stalls_.set_aside()) fail(Errc::unavailable, "node {} says: it {}", node_.self, StallWatch::problem);
+    if (const char* why = why_set_aside()) fail(Errc::unavailable, "node {} {}", node_.self, why);
     if (!contact().in_touch) fail(Errc::unavailable, "node {} says: {}", node_.self, problem_());
     return Done{};
   });
@@ -98,6 +99,11 @@ std::vector<commit::Holding> RelayHost::open_receipts(const protocol::MergeKeys&
   return std::move(receipts.holdings);
 }
 
+const char* RelayHost::why_set_aside() const {
+  if (stalls_.set_aside()) return StallWatch::problem;
+  return unreachable() && !node_.links().map()->up(node_.self) ? ReachWatch::problem : nullptr;
+}
+
 void RelayHost::drop_ended() {
   std::map<CredentialId, bool> ended;
   std::erase_if(writers_, [&](const auto& writer) {
@@ -138,6 +144,7 @@ void RelayHost::run(const std::stop_token& stop) {
       lock.unlock();
       if (due) facts = housekeeper_.facts();
       if (facts) facts->disk_stalled = stalls_.stalled();
+      if (facts) facts->unreachable = unreachable();
       if (facts) pace_.look(*facts);
       if (alone) problem = problem_();
       lock.lock();
@@ -161,10 +168,9 @@ void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& pro
   for (auto& [peer, notice] : effects.notices) {
     if (!notice.in_touch && notice.problem.empty()) notice.problem = problem;
     notice.has_keys = notice.has_keys && !shelf_.wants_again(notice.party);
-    // Its writers' keys may need the disk, so they look for another home.
-    if (stalls_.set_aside()) {
+    if (const char* why = why_set_aside()) {
       notice.in_touch = false;
-      notice.problem = fmt::format("it {}", StallWatch::problem);
+      notice.problem = fmt::format("it {}", why);
     }
     if (const auto writer = writers_.find(peer); writer != writers_.end())
       writer->second->notify(net::pack(notice));

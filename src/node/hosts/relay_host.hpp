@@ -3,6 +3,7 @@
 
 #include "commit/relay.hpp"
 #include "node/auth/authorizer.hpp"
+#include "node/hosts/reach_watch.hpp"
 #include "node/identity/map_store.hpp"
 #include "node/pace/pace_watch.hpp"
 #include "node/shards/outcome_handler.hpp"
@@ -28,9 +29,11 @@ class RelayHost {
             net::Router& router, std::function<std::string()> problem);
 
   void start() {
+    reach_.start();
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
   }
   void stop() {
+    reach_.stop();
     shelving_.stop();
     thread_ = {};
   }
@@ -39,6 +42,7 @@ class RelayHost {
   /// Writers whose connection was `expelled` have not hung up, so they keep their leases.
   void disconnected(std::uint64_t peer, bool expelled);
   Contact contact() const;
+  bool unreachable() const { return reach_.unreachable(); }
   /// Adds the keys that are in the writers' receipts to the spool, and joins the receipts' holdings.
   std::vector<commit::Holding> open_receipts(const protocol::MergeKeys& request) const;
 
@@ -47,6 +51,9 @@ class RelayHost {
   void feed(const Event& event);
   /// A writer whose credential has ended counts as gone, whatever its process still sends.
   void drop_ended();
+  /// Why the coordinator counts this node as down though it hears it, or null. Its writers must then move, as
+  /// their keys would be out of reach.
+  const char* why_set_aside() const;
   void renew_leases(Instant since);
   void run(const std::stop_token& stop);
   void carry_out(commit::Relay::Effects effects, const std::string& problem);
@@ -60,6 +67,7 @@ class RelayHost {
   PaceWatch& pace_;
   Authorizer& authorizer_;
   const std::function<std::string()> problem_;
+  ReachWatch reach_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any fed_;

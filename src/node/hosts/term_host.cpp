@@ -4,6 +4,7 @@
 
 #include "commit/protocol/timing.hpp"
 #include "monitor/event_log.hpp"
+#include "node/hosts/reach_watch.hpp"
 
 namespace cairn::node {
 namespace {
@@ -25,6 +26,7 @@ void TermHost::receive(commit::Batch batch, std::shared_ptr<net::Peer> peer) {
     if (link.mark.boot != batch.mark.boot || link.mark.session <= batch.mark.session)
       link = {peer, batch.mark};
     link.heard = awake_;
+    if (batch.facts) link.unreachable = batch.facts->unreachable;
     coordinator_.receive(std::move(batch));
   });
 }
@@ -67,6 +69,13 @@ void TermHost::send(commit::Output output) {
 void TermHost::require_reach(catalog::Catalog& catalog) const {
   const auto recent = [this](Millis heard) { return awake_ - heard < longest_unreached; };
   const auto heard = [&](const auto& link) { return recent(link.second.heard); };
+  // If most are no better off, a successor would only step back in turn.
+  const auto sound = [&](const auto& link) { return heard(link) && !link.second.unreachable; };
+  if (links_.contains(self_) && links_.at(self_).unreachable &&
+      std::cmp_greater(2 * std::ranges::count_if(links_, sound), std::ranges::count_if(links_, heard))) {
+    catalog.step_back();
+    fail(Errc::unavailable, "the coordinator {}", ReachWatch::problem);
+  }
   if (recent(0ms) || std::cmp_greater_equal(std::ranges::count_if(links_, heard), catalog::quorum)) return;
   catalog.step_back();
   fail(Errc::unavailable, "fewer than {} nodes can reach the coordinator; check its host's firewall",

@@ -13,7 +13,7 @@ namespace cairn::node {
 class TermHost {
  public:
   TermHost(const commit::Settings& settings, commit::Ledger ledger, monitor::Metrics& metrics)
-      : metrics_(metrics), coordinator_(settings, std::move(ledger)) {}
+      : self_(settings.self), metrics_(metrics), coordinator_(settings, std::move(ledger)) {}
 
   /// Returns when a stop is requested. Throws why the term has ended otherwise.
   /// Either way, `writer` is then done with the term's changes.
@@ -29,6 +29,7 @@ class TermHost {
     std::shared_ptr<net::Peer> peer;
     commit::SessionMark mark;
     Millis heard{};
+    bool unreachable = false;  ///< See NodeFacts.
   };
 
   struct Asker {
@@ -41,6 +42,7 @@ class TermHost {
   /// The catalog's leader dials its members, so a term can outlast the others' reach.
   void require_reach(catalog::Catalog& catalog) const;
 
+  const NodeId self_;
   monitor::Metrics& metrics_;
   std::mutex mutex_;
   std::condition_variable_any posted_;

@@ -46,6 +46,12 @@ struct Mending {
   std::vector<std::future<Result<Stored>>> replies;  ///< One for each gap, once its shard is on its way.
 };
 
+bool has_a_spare(const Mending& mending) {
+  std::set<NodeId> nodes;
+  for (const commit::Holder& holder : mending.holding.holders) nodes.insert(holder.node);
+  return nodes.size() > mending.segment.placement.data_shards();
+}
+
 // No frame's checksum covers the padding, but damage there would go into the parity.
 bool data_passes(const format::SegmentRef& segment, const std::vector<Buffer>& shards) {
   const std::size_t size = segment.shard_bytes();
@@ -228,6 +234,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
       Mending& mending = all.emplace_back(segment, finding.in_place, finding.holding(*map));
       // Ranks wait for this as they do for their own shards.
       if (task.awaited) mending.priority = Priority::checkpoint;
+      if (task.sparing && has_a_spare(mending)) continue;
       for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
         const auto slot = map->holders(segment, index);
         if (slot.empty() || !up(slot.front())) continue;

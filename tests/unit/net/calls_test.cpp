@@ -74,6 +74,29 @@ TEST_F(Calls, AnExpressCallPassesThreadsThatAreBusy) {
   release.set_value();
 }
 
+TEST_F(Calls, AControlCallPassesTheThreadsOfAllClients) {
+  std::promise<void> release;
+  Mailbox<Done> busy;
+  const auto answer = [&busy, released = release.get_future().share()](const auto&, const Incoming& in,
+                                                                       const Respond& respond) {
+    if (in.head == "block") {
+      busy.put({});
+      released.wait();
+    }
+    respond(Outgoing{});
+  };
+  Network node(secret, 1);
+  const Address at = loopback(node.listen(loopback(0), {.on_message = answer}));
+  const std::array crowd{client.connect(at), client.connect(at, {.traffic = Traffic::express})};
+  for (const auto& one : crowd) {
+    one->notify({echo, "block"});
+    busy.take();
+  }
+  const auto control = client.connect(at, {.waits_forever = true, .traffic = Traffic::control});
+  EXPECT_EQ(ask(*control, {echo, "a heartbeat"}).code(), Errc::ok);
+  release.set_value();
+}
+
 TEST_F(Calls, AHostsServiceIsTheFirstProcessWithTheSameCredential) {
   const std::string name = random_token(8);
   const auto served_by = [&](Network& network, const std::string& own) {

@@ -1,0 +1,11 @@
+# A failover never ended under many ranks
+
+- **Found by** a tester (a model): P6, LM6, `takeover-of-a-crowd-never-ends`, `failover-drowns-in-handshakes`.
+- **How it showed.** Nodes that were short of CPU carried a large job, but when the coordinator died no successor stayed in office, and the ranks got no outcome.
+- **Cause.** Four loops fed each other.
+  1. A rank whose home had no coordinator moved to any node that shook hands, every 0.6 s, with its reports and keys. A question went to another node with every try.
+  2. The catalog's calls waited on the same threads as those handshakes.
+  3. A home walked all its ranks for each report, and twice every 25 ms.
+  4. A lease ran out while its rank only stood in line behind others.
+- **Fix.** See [the decision](../failover-under-load.md).
+- **Test.** `Election.*`, `Calls.AControlCallPassesTheThreadsOfAllClients`, `CrowdedHome.*`, and the first three of `OneFault.*`.

@@ -1,0 +1,15 @@
+# A failover under load
+
+[A failover under many ranks never ended](bugs/failover-never-ends-in-a-crowd.md): each retry added to the load that had caused it. [Longer silences](many-nodes.md#longer-silences) had only made the first false alarm rarer.
+
+| Option | Verdict |
+|---|---|
+| Longer timers | No. They move the size at which it collapses |
+| **A rank asks a node whether it is in touch, and moves only then** | While there is no coordinator nobody moves, so no report or key is sent twice. A rank whose connection has broken takes any node |
+| A home tells its ranks to stay, if its peers have no coordinator either | It would spare the rank's handshake, but a rack that is cut off would keep its ranks |
+| **The pause before the next node doubles with the connections that the rank holds** | From 0.6 s to a quarter of the lease, partly at random. A refused connection does not count, so dead processes are passed at once. A recent home's connection is used again |
+| **A question stays longer at each node that answers** | About 8 nodes in the first 2 s, where it went round nearly 30 |
+| **One thread for the catalog's calls, the nodes' sessions and `accept`** | Chosen by the mark of the first packet, as for express calls. A network that clears the mark gives them the shared threads, as before |
+| A lower limit on handshakes under way | Not built. Their memory is bounded already, and with that thread they delay only other clients |
+| **Counts of ranks by stage, and one sweep of the timers at a bounded rate** | A queue of due times would have to be updated by every heartbeat. With 21,000 ranks, a home's timers are now up to 0.33 s late |
+| **No orphan's lease ends while others are still coming back** | For 30 s more at most, so that a node which comes and goes cannot keep a dead rank alive |
