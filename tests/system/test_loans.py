@@ -1,9 +1,9 @@
 """A version borrows only bytes that have been found since it opened."""
 
 import pytest
-from faults.cluster import Cluster
-from support import (ABORTED, REFUSED, MiB, Start, begin_and_put, block, commit, content, digests, fail,
-                     job_of, newest, put_cold)
+from faults.cluster import Cluster, wait_for
+from support import (ABORTED, REFUSED, MiB, Start, begin_and_put, block, commit, content, damage, digests,
+                     drain_held, fail, info, job_of, largest, newest, put_cold, start_rank, wait_state)
 from test_lost_packs import FLAGS, Folder, delete, packs, put_persisted
 from test_reuse import save
 
@@ -57,3 +57,45 @@ def test_so_does_a_job_that_reuses_blocks(cluster: Cluster) -> None:
         cluster.set_archive("outage=1")
         sent, reused = save(job, 2)
     assert reused == 0 and digests(cluster, "r", 2) == sent
+
+
+def test_a_loss_reaches_an_open_version_through_a_base_that_drains(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    first = packs(cluster, "0-*")
+    with drain_held(cluster):
+        cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1)
+        with job_of(cluster, "r", 1) as job:
+            begin_and_put(job, 3, base=2)
+            cluster.run("verify", "r", 2)
+            delete(first)
+            cluster.run("verify", "r", 1, code=1)
+            wait_for("the loss", lambda: info(cluster, "r", 1)["state"] != "persisted")
+            assert "without a base" in fail(commit(job, 3), "aborted")[0]
+
+
+@pytest.mark.parametrize("verified", [1, 4])
+def test_nothing_borrows_known_wrong_bytes_through_a_base_that_drains(cluster: Cluster, verified: int) -> None:
+    folder = Folder(cluster, evict=True)
+    on_restart = ("--base", "restart", "--job", "job")
+    with drain_held(cluster):
+        cluster.run("save", "r", 4, folder.path, *on_restart)
+        damage(largest(folder.first_packs))
+        cluster.run("verify", "r", verified, code=1)
+        wait_for("the loss", lambda: info(cluster, "r", 3)["state"] != "persisted")
+        heir = cluster.run("put", "r", 5, block(cluster, "more", b"x"), *on_restart, code=None)
+        assert heir.code in (ABORTED, REFUSED)
+        assert "everything is sent" in cluster.run("save", "r", 6, folder.path, *on_restart).err
+        folder.check()
+
+
+def test_the_sound_part_of_a_damaged_version_can_still_be_inherited(cluster: Cluster) -> None:
+    for rank in [start_rank(cluster, "r", 1, rank, 2, size=MiB) for rank in range(2)]:
+        rank.finish()
+    cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1, "--erase=rank-1")
+    cluster.run("persist", "r", 2)
+    cluster.run("evict", "r", 1)
+    damage(largest(packs(cluster, "1-*")))
+    cluster.run("verify", "r", 1, code=1)
+    wait_state(cluster, "r", 1, "lost")
+    cluster.run("put", "r", 3, block(cluster, "more", b"y"), "--base", 2)
+    cluster.run("verify", "r", 3)

@@ -43,17 +43,6 @@ bool is_restart_point(const Ledger& ledger, const Record& record) {
 
 std::uint64_t samples_in(const Record& record) { return 1 + packs_of(record) / packs_per_sample; }
 
-// It may borrow the wrong bytes that another version was found with, or others of the same writer.
-std::set<TxnId> corrupt_lenders(const Ledger& ledger, const Record& record) {
-  std::set<TxnId> lenders;
-  for (const auto& [order, txn] : ledger.losses()) {
-    const Record& other = ledger.at(txn);
-    if (record.base && other.run == record.run && other.loss->corrupt)
-      lenders.merge(writers_of_loss(ledger, other));
-  }
-  return lenders;
-}
-
 }  // namespace
 
 Portion sample_of(const Record& record, std::uint64_t random) {
@@ -194,7 +183,7 @@ bool PackAudit::is_idle(TxnId txn) const {
 void PackAudit::start(const Record& record, CheckTask task) {
   if (const auto known = suspects_.find(record.run); known != suspects_.end()) task.suspects = known->second;
   const bool sample = task.scope == Scope::sample;
-  if (!sample) task.corrupt = corrupt_lenders(state_.ledger, record);
+  if (!sample && record.base) task.corrupt = corrupt_writers(state_.ledger, record.run);
   const Portion slice = sample_of(record, state_.random());
   // Every portion of a small table reads all of it, so only uploads are cut finely.
   const std::size_t nodes = state_.roster.up_nodes().size();
@@ -408,6 +397,7 @@ void PackAudit::conclude(const Record& record, const Check& check) {
     const Record* point = newest_fit(state_.ledger, state_.ledger.run(record.run), is_persisted);
     if (point != nullptr && point != &record && point->base && !point->loss)
       findings.corrupt ? void(wanted_.insert(point->txn)) : to_sample_.push_front(point->txn);
+    std::erase_if(borrowed_checked_, [&](TxnId heir) { return state_.ledger.at(heir).run == record.run; });
   } else if (findings.lacking.empty() && check.mends) {
     suspects_.erase(record.run);
   }

@@ -16,6 +16,10 @@ void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& fin
 
 /// Those that may have written the packs that a version with a loss lacks.
 std::set<TxnId> writers_of_loss(const Ledger& ledger, const Record& record);
+/// Any version of the run may borrow the packs that another was found to lack.
+std::map<TxnId, ArchiveLoss> losses_of(const Ledger& ledger, const std::string& run);
+/// See CheckTask::corrupt.
+std::set<TxnId> corrupt_writers(const Ledger& ledger, const std::string& run);
 
 /// The transactions that no node may evict, since the buffer may have the only copy of their packs.
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger);

@@ -26,8 +26,12 @@ class Loan {
   const std::set<TxnId>& lacking() const { return lacking_; }
 
  private:
+  using Losses = std::map<TxnId, ArchiveLoss>;
+
   void start(CoordinatorState& state, const Record& heir);
-  void conclude(const CoordinatorState& state);
+  /// Whether some version of the run lacks a pack that one of the lenders may have written.
+  bool lender_has_loss(const Ledger& ledger, const std::string& run, const Losses& apart_from) const;
+  void conclude(const CoordinatorState& state, const Record& heir);
 
   std::optional<Spread> search_;
   bool exact_ = false;  ///< The last search went by the heir's own index.
@@ -38,6 +42,9 @@ class Loan {
   std::optional<Status> offer_;
   std::vector<Holding> holdings_;
   std::set<TxnId> lacking_;
+  std::set<TxnId> lenders_;
+  Losses known_losses_;          ///< When the last search began.
+  std::uint64_t revisions_ = 0;  ///< The ledger's, when they were last compared.
 };
 
 }  // namespace cairn::commit

@@ -330,7 +330,7 @@ class PackChecker::Work {
     lists_ = lists_ && attempt([&] { run_all(jobs); }).ok();
     std::erase_if(needed, [&](const auto& pack) {
       const auto listed = listed_.find(hash(object_name(pack.first)));
-      return listed != listed_.end() && fits(pack.second, listed->second);
+      return listed != listed_.end() && fits(pack.second, listed->second) && !reads(pack.first);
     });
   }
 
@@ -454,7 +454,9 @@ commit::PackFindings PackChecker::check(const commit::CheckTask& task, const std
 
 commit::TaskResult PackChecker::find_loan(const commit::LoanTask& task, const std::stop_token& stop,
                                           const std::function<void()>& before_archive) {
-  return Work(*this, own_requests_, {task.portion, Scope::look}, stop).find_loan(task.own, before_archive);
+  return Work(*this, own_requests_, {.portion = task.portion, .scope = Scope::look, .corrupt = task.corrupt},
+              stop)
+      .find_loan(task.own, before_archive);
 }
 
 std::vector<TxnId> PackChecker::find_unwhole(const std::vector<commit::Record>& records,
