@@ -99,3 +99,24 @@ def test_the_sound_part_of_a_damaged_version_can_still_be_inherited(cluster: Clu
     wait_state(cluster, "r", 1, "lost")
     cluster.run("put", "r", 3, block(cluster, "more", b"y"), "--base", 2)
     cluster.run("verify", "r", 3)
+
+
+@pytest.mark.parametrize("first_uses_it", [False, True])
+def test_the_first_rank_of_a_save_decides_on_its_base(cluster: Cluster, first_uses_it: bool) -> None:
+    folder = Folder(cluster, evict=False)
+    (folder.path / "gone").write_text("soon")
+    folder.save()
+    folder.save()
+    (folder.path / "gone").unlink()
+    ranks = []
+    for rank, usable in enumerate([first_uses_it, not first_uses_it]):
+        cluster.run("mark", "r", 4, "fit" if usable else "unfit")
+        ranks.append(cluster.spawn("save", "r", 6, folder.path, "--base", 4, "--job", "job", "--history", "branch",
+                                   "--rank", rank, "--ranks", 2))
+        wait_for("the version", lambda: bool(info(cluster, "r", 6)))
+    for command in ranks:
+        command.finish()
+    assert info(cluster, "r", 6)["base"] == (4 if first_uses_it else None)
+    cluster.run("mark", "r", 6, "fit")
+    folder.check()
+    assert "gone" not in cluster.run("ls", "r", 6).text
