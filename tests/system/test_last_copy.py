@@ -138,3 +138,17 @@ def test_two_versions_that_share_a_pack_count_as_one(cluster: Cluster, command: 
     cluster.run(command, "r", "--keep-last", 2)
     wait_for("the decision", lambda: "lost" == info(cluster, "r", 3)["state"] or not info(cluster, "r", 1))
     check(cluster, "r", 1, MiB)
+
+
+@pytest.mark.parametrize("command", ["prune", "retain"])
+def test_so_they_do_if_all_versions_share_another(cluster: Cluster, command: str) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    cluster.run("put", "r", 2, block(cluster, "mesh", content("r", 2, 2 * MiB)), "--base", 1)
+    cluster.run("put", "r", 3, block(cluster, "more", b"x"), "--base", 2)
+    cluster.run("persist", "r", 3)
+    cluster.run("evict", "r", 2)
+    damage(largest(packs(cluster)))
+    cluster.run(command, "r", "--keep-last", 2)
+    wait_for("the decision", lambda: "lost" == info(cluster, "r", 3)["state"] or not info(cluster, "r", 1))
+    cluster.run("prune", "r", "--keep-last", 2)
+    check(cluster, "r", 1, MiB)

@@ -28,7 +28,7 @@ void remove_planned(const Run& run, const commit::query::Remove& order) {
   for (bool confirmed = !order.version; !confirmed;) {
     const commit::Answer plan = context.ask(commit::query::PlanRemove{order.run, order.version});
     confirmed = plan.records.size() < 2 ||
-                confirm_fallback(context, plan.records.back(), plan.fallback_alone, "nothing is deleted");
+                confirm_fallback(context, plan.records.back(), plan.reads_from, "nothing is deleted");
   }
   commit::Answer answer;
   if (poll(context.options.timeout, [&] { return (answer = context.ask(order)).waits_for.empty(); })) return;

@@ -17,7 +17,7 @@ PruneReport Run::prune(const Retention& rule, bool dry_run) const {
     if (!dry_run && !plan.prune.pruned.empty()) {
       const char* outcome = report.pruned.empty() ? "nothing is pruned" : "nothing more is pruned";
       if (!plan.records.empty() &&
-          !client::confirm_fallback(context, plan.records.front(), plan.fallback_alone, outcome))
+          !client::confirm_fallback(context, plan.records.front(), plan.reads_from, outcome))
         continue;
       plan.prune =
           context.ask(query::Prune{name(), rule, std::move(plan.prune.pruned), from, plan.next_id}).prune;

@@ -7,10 +7,11 @@ namespace cairn::client {
 
 /// As Run::persist.
 bool persist(Context& context, commit::Record record, Millis limit);
-/// Has the archive checked for the version that a plan to delete falls back on, and may leave `alone`.
+/// Has the archive checked for the version that a plan to delete falls back on, with the plan's `reads_from`.
 /// Returns false if that proves lost, so a new plan is needed. Throws Unavailable, beginning with `refusal`,
 /// if the archive does not say.
-bool confirm_fallback(Context& context, commit::Record fallback, bool alone, std::string_view refusal);
+bool confirm_fallback(Context& context, commit::Record fallback, VersionId reads_from,
+                      std::string_view refusal);
 /// Has the archive checked. Throws Refused if it lacks some of the version, and Unavailable if it does not
 /// say.
 void demand_persisted(Context& context, commit::Record record);

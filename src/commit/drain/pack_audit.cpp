@@ -99,30 +99,54 @@ bool PackAudit::checked_borrowed(const Record& record) {
   return false;
 }
 
-bool PackAudit::knows_fallback(const std::string& run, const std::vector<VersionId>& pruned) {
-  const Record* fallback = fallback_of(state_.ledger, run);
-  if (fallback == nullptr || fallback->loss) return true;
+std::vector<VersionId> PackAudit::may_prune(const std::string& run, const std::vector<VersionId>& due) {
+  const Ledger& ledger = state_.ledger;
+  const Record* fallback = fallback_of(ledger, run);
+  if (fallback == nullptr || fallback->loss) return due;
   // One that has just been persisted is in the buffer, but what it borrows may not be.
-  if (const auto whole = just_whole_.find(fallback->txn);
-      whole != just_whole_.end() && (whole->second || !takes_last_spare(state_.ledger, run, pruned)))
-    return true;
-  const bool alone = leaves_fallback_alone(state_.ledger, run, pruned);
-  const Doubt doubt{state_.random(), alone};
-  if (Doubt& known = doubts_.try_emplace(run, doubt).first->second; alone && !known.alone) known = doubt;
-  return false;
+  const auto to_read = [&](bool fresh, const std::vector<VersionId>& pruned) {
+    return (fresh ? first_without_spare : first_to_read)(ledger, run, pruned);
+  };
+  bool fresh = just_whole_.contains(fallback->txn);
+  if (fresh && to_read(fresh, due) == reads_nothing) return due;
+  std::vector<VersionId> allowed;
+  if (const auto entry = settled_.find(run); entry != settled_.end()) {
+    const Doubt& settled = entry->second;
+    const Record& checked = ledger.at(settled.fallback);
+    if (&checked == fallback) {
+      allowed = due;
+    } else if (checked.archived() && !checked.unfit && fallback->version > settled.newest) {
+      // A quick run has persisted another by the end of each check.
+      std::ranges::set_intersection(due, settled.pruned, std::back_inserter(allowed));
+      fresh = true;
+    }
+    if (to_read(settled.fresh, allowed) < settled.reads_from) allowed.clear();
+  }
+  if (allowed != due) {
+    const auto versions = ledger.run(run).readable | std::views::reverse;
+    const auto newest =
+        std::ranges::find_if(versions, [&](const auto& one) { return is_persisted(ledger.at(one.second)); });
+    doubts_.try_emplace(
+        run, Doubt{state_.random(), fallback->txn, newest->first, fresh, to_read(fresh, due), due});
+  }
+  return allowed;
 }
 
 void PackAudit::check_fallbacks() {
   just_whole_.clear();
+  settled_.clear();
   const auto settle = [this](const std::string& run, Doubt& doubt) {
     if (state_.now < doubt.due) return false;
-    if (const Record* fallback = fallback_of(state_.ledger, run); fallback != nullptr && !fallback->loss) {
+    if (const Record& fallback = state_.ledger.at(doubt.fallback); fallback.archived()) {
       const std::optional<Status> checked =
-          outcome({.txn = fallback->txn, .call = doubt.call, .reads_evicted = doubt.alone});
+          outcome({.txn = fallback.txn, .call = doubt.call, .reads_from = doubt.reads_from});
       if (!checked) return false;
       doubt.due = state_.now + rest_after_loss;
-      if (!checked->ok() && !archive::in_cold_storage(*checked)) return false;
-      just_whole_[fallback->txn] = doubt.alone;
+      if (checked->ok() || archive::in_cold_storage(*checked)) {
+        settled_.emplace(run, doubt);
+      } else if (fallback_of(state_.ledger, run) == &fallback) {
+        return false;
+      }
     }
     checked_runs_.insert(run);
     return true;
@@ -136,7 +160,7 @@ std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
       old != requests_.end() && old->second.outcome && state_.now > old->second.good_until)
     requests_.erase(old);
   const auto [entry, fresh] =
-      requests_.try_emplace({query.txn, query.call}, Request{query.reads, query.reads_evicted});
+      requests_.try_emplace({query.txn, query.call}, Request{query.reads, query.reads_from});
   entry->second.asked = state_.now;
   if (fresh) wanted_.insert(query.txn);
   const std::optional<Status> outcome = entry->second.outcome;
@@ -221,12 +245,21 @@ void PackAudit::start_whole(const Record& record) {
   if (record.loss && record.published < record.revision) return;
   CheckTask task{.mends = record.loss.has_value(), .reads = record.loss && record.loss->corrupt};
   task.reads_exposed = exposed_.contains(record.txn);
+  VersionId reads_from = reads_nothing;
   for (auto& [key, request] : requests_for(record.txn)) {
     task.reads |= request.reads && !request.outcome;
-    task.reads_evicted |= request.reads_evicted && !request.outcome;
+    if (!request.outcome) reads_from = std::min(reads_from, request.reads_from);
     if (!request.outcome) task.confirms_up_to = state_.ledger.cluster().log_position;
     request.started = true;
     request.began = state_.now;
+  }
+  task.reads_evicted = reads_from != reads_nothing;
+  if (task.reads_evicted && record.borrowed) {
+    const auto& attempts = state_.ledger.run(record.run).attempts;
+    for (const auto& [lender, bytes] : *record.borrowed) {
+      if (const auto tried = attempts.find(lender); lender < reads_from && tried != attempts.end())
+        task.unread.insert(tried->second.back());
+    }
   }
   wanted_.erase(record.txn);
   start(record, std::move(task));
@@ -397,7 +430,6 @@ void PackAudit::conclude(const Record& record, const Check& check) {
     const Record* point = newest_fit(state_.ledger, state_.ledger.run(record.run), is_persisted);
     if (point != nullptr && point != &record && point->base && !point->loss)
       findings.corrupt ? void(wanted_.insert(point->txn)) : to_sample_.push_front(point->txn);
-    std::erase_if(borrowed_checked_, [&](TxnId heir) { return state_.ledger.at(heir).run == record.run; });
   } else if (findings.lacking.empty() && check.mends) {
     suspects_.erase(record.run);
   }

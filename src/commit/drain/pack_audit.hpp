@@ -31,10 +31,10 @@ class PackAudit {
   /// The publisher has found a pack of that version lacking, which may be a borrowed one.
   void doubt_borrowed(TxnId txn) { borrowed_checked_.erase(txn); }
   /// The publisher has just found all of it.
-  void found_whole(TxnId txn) { just_whole_.emplace(txn, false); }
-  /// Whether the run's fallback has just been found whole, or is known not to be. If not, it is checked, and
-  /// take_checked_runs then gives the run. If it would be left alone, what has been evicted of it is read.
-  bool knows_fallback(const std::string& run, const std::vector<VersionId>& pruned);
+  void found_whole(TxnId txn) { just_whole_.insert(txn); }
+  /// Those of `due`, which are in order, for which the run's fallback has just been found whole, or is known
+  /// not to be. For the rest it is checked, and take_checked_runs then gives the run. See first_to_read.
+  std::vector<VersionId> may_prune(const std::string& run, const std::vector<VersionId>& due);
   std::set<std::string> take_checked_runs() { return std::exchange(checked_runs_, {}); }
   /// How a check ended that began after the first such query, or empty if it has not yet.
   std::optional<Status> outcome(const query::CheckArchived& query);
@@ -58,7 +58,7 @@ class PackAudit {
   };
   struct Request {
     bool reads = false;
-    bool reads_evicted = false;
+    VersionId reads_from = reads_nothing;
     bool started = false;
     std::optional<Status> outcome;
     Millis asked{0};
@@ -67,7 +67,11 @@ class PackAudit {
   };
   struct Doubt {
     std::uint64_t call = 0;
-    bool alone = false;
+    TxnId fallback = TxnId::none;
+    VersionId newest = 0;  ///< That was persisted.
+    bool fresh = false;    ///< The fallback had just been.
+    VersionId reads_from = reads_nothing;
+    std::vector<VersionId> pruned;
     Millis due{0};
     unsigned failures = 0;
   };
@@ -101,8 +105,9 @@ class PackAudit {
   /// By run, the packs that were last found lacking. Other versions may borrow them, so samples include them.
   std::map<std::string, std::set<format::PackId>> suspects_;
 
-  std::map<std::string, Doubt> doubts_;  ///< Runs whose rule waits for a check.
-  std::map<TxnId, bool> just_whole_;     ///< With whether what has been evicted was read.
+  std::map<std::string, Doubt> doubts_;   ///< Runs whose rule waits for a check.
+  std::map<std::string, Doubt> settled_;  ///< Those whose check has ended in this step.
+  std::set<TxnId> just_whole_;
   std::set<std::string> checked_runs_;
 
   std::map<TxnId, Doubt> exposed_;  ///< Restart points that may have lost shards, which nothing rebuilds.

@@ -57,6 +57,11 @@ std::map<VersionId, std::uint64_t> sum_up_loans(const Ledger& ledger,
   return loans;
 }
 
+bool may_have_data_of(const Record& record, VersionId writer) {
+  if (writer >= record.version || !record.base) return writer == record.version;
+  return !record.borrowed || record.borrowed->size() >= most_loans || record.borrowed->contains(writer);
+}
+
 Usage committed_usage(const Ledger& ledger, const Ledger::Run& run) {
   if (!run.pruned_base_bytes)
     run.pruned_base_bytes = run.heirs.empty() ? 0 : bytes_of_pruned_bases(ledger, run);

@@ -8,6 +8,8 @@ namespace cairn::commit {
 /// For Record::borrowed. Among many lenders, the least are counted with the next.
 std::map<VersionId, std::uint64_t> sum_up_loans(const Ledger& ledger,
                                                 const std::map<TxnId, std::uint64_t>& by_lender);
+/// True also if the record does not name each of its lenders.
+bool may_have_data_of(const Record& record, VersionId writer);
 
 Usage committed_usage(const Ledger& ledger, const Ledger::Run& run);
 /// Of all runs that one of the ledger's quotas covers.

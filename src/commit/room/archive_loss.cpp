@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "commit/ledger/stored_bytes.hpp"
+
 namespace cairn::commit {
 namespace {
 
@@ -86,6 +88,22 @@ std::set<VersionId> sources_of(const Ledger& ledger, const Record& record) {
   return sources;
 }
 
+bool has_as_much(const Record& record, const Record& other, VersionId source) {
+  const auto borrows = [&](const Record& one) { return one.borrowed && one.borrowed->contains(source); };
+  return borrows(record) && borrows(other) && record.borrowed->at(source) >= other.borrowed->at(source);
+}
+
+std::vector<const Record*> sound_apart_from(const Ledger& ledger, const std::string& run,
+                                            const std::vector<VersionId>& pruned) {
+  std::vector<const Record*> sound;
+  for (const auto& [version, txn] : ledger.run(run).readable) {
+    if (const Record& record = ledger.at(txn);
+        record.archived() && !record.unfit && !std::ranges::binary_search(pruned, version))
+      sound.push_back(&record);
+  }
+  return sound;
+}
+
 std::string explain_restart_point(const Record& record) {
   const char* advice = record.loss->outlook == Outlook::draining
                            ? ""
@@ -114,32 +132,36 @@ const Record* fallback_of(const Ledger& ledger, const std::string& run) {
   return best;
 }
 
-bool takes_last_spare(const Ledger& ledger, const std::string& run, const std::vector<VersionId>& pruned) {
-  const Record* fallback = fallback_of(ledger, run);
-  const std::set<VersionId> shared =
-      fallback != nullptr ? sources_of(ledger, *fallback) : std::set<VersionId>();
-  if (shared.size() < 2) return false;
-  bool takes = false;
-  for (const auto& [version, txn] : ledger.run(run).readable) {
-    const Record& record = ledger.at(txn);
-    if (!record.archived() || record.unfit ||
-        std::ranges::any_of(sources_of(ledger, record), [&](VersionId one) { return shared.contains(one); }))
-      continue;
-    if (!std::ranges::binary_search(pruned, version)) return false;
-    takes = true;
+VersionId first_without_spare(const Ledger& ledger, const std::string& run,
+                              const std::vector<VersionId>& pruned) {
+  const std::vector<const Record*> kept = sound_apart_from(ledger, run, pruned);
+  if (kept.empty()) return reads_nothing;
+  std::set<VersionId> shared = sources_of(ledger, *kept.front());
+  if (kept.size() == 1) shared.erase(kept.front()->version);
+  for (const Record* record : kept)
+    std::erase_if(shared, [&](VersionId source) { return !may_have_data_of(*record, source); });
+  if (shared.empty() || pruned.empty()) return reads_nothing;
+  std::set<VersionId> bases;
+  for (const Record* heir = kept.front(); heir != nullptr && heir->base && heir->version > pruned.front();
+       heir = ledger.find(heir->base->txn))
+    bases.insert(heir->base->version);
+  VersionId first = reads_nothing;
+  for (const VersionId version : pruned) {
+    const Record& record = ledger.at(ledger.run(run).readable.at(version));
+    if (!record.archived() || record.unfit) continue;
+    // An entry may stand for all lenders since the one before.
+    VersionId from = 0;
+    for (const VersionId source : shared) {
+      if (bases.contains(version) ? source > version : !has_as_much(record, *kept.front(), source))
+        first = std::min(first, from);
+      from = source + 1;
+    }
   }
-  return takes;
+  return first;
 }
 
-bool leaves_fallback_alone(const Ledger& ledger, const std::string& run,
-                           const std::vector<VersionId>& pruned) {
-  return std::ranges::count_if(ledger.run(run).readable,
-                               [&](const auto& entry) {
-                                 const Record& record = ledger.at(entry.second);
-                                 return record.archived() && !record.unfit &&
-                                        !std::ranges::binary_search(pruned, record.version);
-                               }) < 2 ||
-         takes_last_spare(ledger, run, pruned);
+VersionId first_to_read(const Ledger& ledger, const std::string& run, const std::vector<VersionId>& pruned) {
+  return sound_apart_from(ledger, run, pruned).size() < 2 ? 0 : first_without_spare(ledger, run, pruned);
 }
 
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended) {

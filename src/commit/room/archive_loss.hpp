@@ -41,12 +41,12 @@ Room with_kept(const CoordinatorState& state, Room room);
 /// that has been found whole. It has a loss only if all that are persisted have one, and is null if there is
 /// none.
 const Record* fallback_of(const Ledger& ledger, const std::string& run);
-/// Whether those, which are in order, include the last fit versions in the archive that share no data with a
-/// fallback that borrows.
-bool takes_last_spare(const Ledger& ledger, const std::string& run, const std::vector<VersionId>& pruned);
-/// That, or the archive would have no second fit version of the run without them.
-bool leaves_fallback_alone(const Ledger& ledger, const std::string& run,
-                           const std::vector<VersionId>& pruned);
+/// From which version on a writer's packs may be needed by every fit version that stays in the archive, but
+/// not by all of `pruned`, which are in order. It leaves out the own packs of a version that stays alone.
+VersionId first_without_spare(const Ledger& ledger, const std::string& run,
+                              const std::vector<VersionId>& pruned);
+/// That, or 0 if no second fit version stays. It is the `reads_from` of the fallback's check.
+VersionId first_to_read(const Ledger& ledger, const std::string& run, const std::vector<VersionId>& pruned);
 
 void describe_archive_losses(const Ledger& ledger, Health& health);
 

@@ -88,7 +88,8 @@ class PackChecker::Work {
     }
     if (const auto map = node().links().map(); task_.reads_evicted || task_.reads_exposed) {
       evicted_ = unbuffered(needed, map, [&](const client::Survey::Finding& finding) {
-        if (!finding.readable()) return !task_.reads_evicted;
+        if (!finding.readable())
+          return !task_.reads_evicted || task_.unread.contains(finding.segment.id.pack.txn);
         return !task_.reads_exposed || finding.copy || safe_holding(*map, finding).has_value();
       });
     }
