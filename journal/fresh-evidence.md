@@ -33,7 +33,7 @@ for recorded losses, which rebuilds the parity or aborts the version. So the sea
 `save` and `reuse` have the bytes, so they borrow only if the first search has found everything within 3 s, and nothing is over three days old.
 
 - Each rank of `save` could have dropped its base. But ranks that read the clock or the archive a moment apart would differ, and that aborts the version. So the coordinator decides once, and
-  `save` keeps its base and replaces every block. It drops the base only if its lists cannot be read for 10 s.
+  `save` keeps its base and replaces every block. It drops the base only if its lists cannot be read for 10 s, and then [the first rank decides](bugs/save-drops-its-base-unevenly.md).
 - The age could have been a stored field, passed from base to heir. The search has the exact lenders anyway, so no format changed.
 - A rank cannot take back a block that it has not sent, as the program may have overwritten it. So these two wait for the search before they send, and only a named base has it beside its writing.
   That is a read of the base's tables and a round of questions for each 2,048 segments, on up to 16 nodes. It has not been timed at scale.

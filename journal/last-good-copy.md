@@ -19,7 +19,7 @@ Reading every version would double the archive's traffic. So only two things are
 
 **What has been evicted of a run's only fit version, before the others are deleted.** A rule that prunes in the step in which a version is persisted reads nothing, as that version is still buffered.
 What it borrows from an evicted base was at first not read, since that seemed to cost the whole base for each checkpoint. A tester (a model) lost a run so, and saw that the read is needed only
-when a version goes that shares nothing with it (`bugs/kept-versions-share-a-rotten-pack.md`).
+when a version goes that shares nothing with it (`bugs/kept-versions-share-a-rotten-pack.md`). That had to be judged for each writer (`bugs/constant-file-hides-the-last-spare.md`).
 
 A job whose buffer holds two versions needs neither read. One whose buffer holds fewer reads each checkpoint back while the next one waits.
 

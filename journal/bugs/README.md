@@ -262,6 +262,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [`--keep-every` deleted the steps that it named](keep-every-counts-ids.md)
 - [`--keep-within 1M` kept one minute](keep-within-reads-months-as-minutes.md)
 - [A prune kept two versions that shared a pack with wrong bytes](kept-versions-share-a-rotten-pack.md)
+- [`save --base` failed in an outage on a large base, or if its ranks differed](save-drops-its-base-unevenly.md)
+- [A slow prune neither deleted a version nor said why](slow-prune-omits-a-version.md)
+- [A constant file kept a prune from reading what the kept versions shared](constant-file-hides-the-last-spare.md)
+- [A base that was still draining hid a known loss](draining-base-hides-a-loss.md)
 - [The buffer dropped the last copy of a version that the archive had lost](last-copy-is-dropped.md)
 - [A prune, rule or sweep took a run's last readable version](last-readable-version-is-pruned.md)
 - [The late copy of an old record could undo a prune](late-copy-undoes-a-prune.md)

@@ -137,6 +137,28 @@ TEST_F(LostPacks, WhatIsLeftOfABaseIsKeptForAnHeirThatHasNotDrained) {
   EXPECT_THAT(kept[3], ElementsAre(txn_of(1)));
 }
 
+TEST_F(LostPacks, ARuleReadsOnlyWhatLosesItsLastSpare) {
+  std::vector<std::set<TxnId>> unread;
+  look = [&](const CheckTask& task) {
+    if (task.reads_evicted) unread.push_back(task.unread);
+    return TaskResult{};
+  };
+  serve(4);
+  Ledger ledger(rig.catalog);
+  for (VersionId version = 2; version <= 4; ++version) {
+    Record record = ledger.at(txn_of(version));
+    record.borrowed = {{1, 100}, {version - 1, 100}};
+    ledger.save(record);
+  }
+  ledger.save("run", Rule{Retention{2}, 1});
+  rig.store(ledger.take_changes());
+  rig.fail_over();
+  rig.pass(2s);
+  EXPECT_EQ(record_of(2).state, State::pruned);
+  ASSERT_FALSE(unread.empty());
+  EXPECT_THAT(unread, testing::Each(ElementsAre(txn_of(1))));
+}
+
 TEST_F(LostPacks, ALossWidensWhenMoreVanishes) {
   std::vector<format::PackId> lacking{{txn_of(1)}};
   look = [&](const CheckTask& task) {

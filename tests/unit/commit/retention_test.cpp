@@ -60,6 +60,14 @@ TEST_F(KeepEvery, OfAnEarlierReleaseLosesNothingEvenWhenItIsSetAgain) {
   EXPECT_THAT(kept(), ElementsAre(2, 3, 6, 7));
 }
 
+TEST_F(KeepEvery, APruneNamesWhatItsPlanStillKept) {
+  load({}, {1, 2, 3});
+  pass(1s);
+  const PruneReport report = ask(query::Prune{"run", Retention{1}, {1}}).prune;
+  EXPECT_THAT(report.pruned, ElementsAre(1));
+  EXPECT_THAT(report.spared, ElementsAre(testing::Key(2)));
+}
+
 /// The run has gone back from step 100 to 60.
 class AfterAFork : public KeepEvery {
  protected:
