@@ -431,6 +431,11 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Room
 
+- [A quota for `ada/*` limited nothing](quota-pattern-limits-nothing.md)
+- [A dead node put a version over its quota](dead-node-puts-a-version-over-its-quota.md)
+- [Slots never left their racks](slots-never-left-their-racks.md)
+- [Every 64th rank wrote to the same group](gathering-ranks-fill-one-group.md)
+- [Nodes that take no shards drew writers to their groups](small-nodes-abort-a-version-that-fits.md)
 - [One user's ensemble took all open versions](one-user-takes-all-open-versions.md)
 - [A version that could never fit cost a modest run its checkpoint](oversized-version-aborts-a-modest-run.md)
 - [Another user's job with the same token stopped a deadline](same-token-stops-anothers-deadline.md)

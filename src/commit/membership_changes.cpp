@@ -264,7 +264,9 @@ void MembershipChanges::regroup_nodes() {
   const NodeSessions& roster = state_.roster;
   const auto long_dead = std::bind_front(&MembershipChanges::long_dead, this);
   const bool moved = awaited_.empty() && repair_.idle() && !state_.uncompared;
-  const Spaces spaces = survey_spaces();
+  Spaces spaces = survey_spaces();
+  spaces.all_unused = versions_.all().empty() && state_.ledger.unpersisted().empty() &&
+                      state_.ledger.at_risk().empty() && !roster.any_impaired();
   const std::set<NodeId> missed = missed_nodes();
   const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved,
                         roster.writable_nodes(), spaces, missed);

@@ -1,6 +1,7 @@
 #include "client/segments/placement.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "format/pack_numbers.hpp"
 
@@ -15,11 +16,21 @@ constexpr double fill_margin_percent = 1.5;
 // So many spread evenly though each keeps its few connections: the slots of its first segment, and the group
 // of its first pack.
 constexpr std::uint32_t many_writers_per_node = 32;
+// That is, unless only a few of them have data. So they do not keep a group that is fuller than this.
+constexpr double kept_fill_percent = 50;
+// A node that is fuller by so much weighs e times as much in its group's fill.
+constexpr double fill_scale_percent = 4;
 
-double mean_fill(const commit::ClusterMap& map, const commit::Group& group) {
+// Of the nodes that take new segments. The fullest decide when a group is full, so they weigh most.
+double fill_of(const commit::ClusterMap& map, std::uint64_t group) {
   double sum = 0;
-  for (const commit::Slot& slot : group) sum += slot.empty() ? 100 : map.nodes.at(slot.front()).fill;
-  return group.empty() ? 100 : sum / static_cast<double>(group.size());
+  int nodes = 0;
+  for (const commit::Slot& slot : map.groups[group % map.groups.size()]) {
+    if (slot.empty() || !map.takes_new_segments(slot.front()) || map.spared(slot.front())) continue;
+    sum += std::exp(map.nodes[slot.front()].fill / fill_scale_percent);
+    ++nodes;
+  }
+  return nodes == 0 ? 100 : fill_scale_percent * std::log(sum / nodes);
 }
 
 bool passed_over(const commit::ClusterMap& map, NodeId node) {
@@ -27,6 +38,13 @@ bool passed_over(const commit::ClusterMap& map, NodeId node) {
 }
 
 }  // namespace
+
+Placer::Placer(Links& links, std::uint64_t spread, std::uint32_t writers)
+    : links_(links), spread_(spread), writers_(writers) {
+  // Each round of the groups starts at another, or every 64th rank would start in the same one of 64.
+  if (const std::size_t groups = links.map()->groups.size(); groups > 1 && writers > groups)
+    spread_ += mix(spread / groups) % groups;
+}
 
 std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap& map, const Wanted& wanted) {
   for (std::size_t tried = 0; tried < map.groups.size(); ++tried, ++spread_) {
@@ -54,10 +72,8 @@ format::Placement Placer::draw(const commit::ClusterMap& map, const commit::Stri
 }
 
 void Placer::consider_another_group(const commit::ClusterMap& map, std::uint64_t random) {
-  const auto fill = [&](std::uint64_t group) {
-    return mean_fill(map, map.groups[group % map.groups.size()]);
-  };
-  if (map.groups.size() > 1 && fill(random >> 1) + fill_margin_percent < fill(spread_)) spread_ = random >> 1;
+  if (map.groups.size() > 1 && fill_of(map, random >> 1) + fill_margin_percent < fill_of(map, spread_))
+    spread_ = random >> 1;
 }
 
 std::uint32_t Placer::data_shards() {
@@ -69,7 +85,8 @@ std::optional<format::Placement> Placer::place(const format::SegmentId& id, std:
   const auto map = links_.map();
   const bool first_pack = format::ordinal_of(id.pack) == 0;
   const bool first = first_pack && id.offset == 0;
-  const bool keeps_group = first_pack && writers_ >= many_writers_per_node * map->nodes.size();
+  const bool keeps_group = first_pack && writers_ >= many_writers_per_node * map->nodes.size() &&
+                           (map->groups.size() <= 1 || fill_of(*map, spread_) < kept_fill_percent);
   const std::uint64_t random = mix(first && keeps_group ? spread_ : format::hash_of(id));
   if (!first && !keeps_group) consider_another_group(*map, random);
   const auto choice = open_slots(*map);

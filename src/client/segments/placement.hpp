@@ -9,8 +9,7 @@ namespace cairn::client {
 class Placer {
  public:
   /// Writers with consecutive `spread` start in different groups.
-  Placer(Links& links, std::uint64_t spread, std::uint32_t writers = 1)
-      : links_(links), spread_(spread), writers_(writers) {}
+  Placer(Links& links, std::uint64_t spread, std::uint32_t writers = 1);
 
   /// How many data shards a large segment would get now. 0 if too few nodes are up.
   std::uint32_t data_shards();

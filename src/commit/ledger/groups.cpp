@@ -32,7 +32,11 @@ std::vector<NodeId> interleave(std::vector<NodeId> nodes, const Domains& domains
 class Regrouping {
  public:
   Regrouping(const ClusterMap& map, bool moved)
-      : map_(map), moved_(moved), groups_(map.groups), load_(map.members.size()) {
+      : map_(map),
+        moved_(moved),
+        active_(active_nodes(map.members)),
+        groups_(map.groups),
+        load_(map.members.size()) {
     for (Group& group : groups_) {
       for (Slot& slot : group) {
         // A former holder does not move up if it has another slot by now.
@@ -45,9 +49,9 @@ class Regrouping {
         if (!slot.empty()) ++load_[slot.front()];
       }
     }
-    const std::vector<NodeId> active = active_nodes(map.members);
-    if (active.size() > widest_stripe) groups_.resize(std::max(groups_.size(), active.size()));
-    for (const NodeId node : active) {
+    if (active_.size() > widest_stripe) groups_.resize(std::max(groups_.size(), active_.size()));
+    for (const NodeId node : active_) {
+      ++domain_sizes_[map.domains.of(node)];
       if (!map.up(node)) continue;
       const auto predecessor = map.members[node].replaces;
       if (predecessor) successors_[*predecessor] = node;
@@ -151,9 +155,7 @@ class Regrouping {
                                   [&](const Slot& slot) { return lists(slot, node) && has_shards(node); });
     };
     const auto rank = [&](NodeId node) {
-      const auto fellows = std::ranges::count_if(
-          group, [&](const Slot& slot) { return !slot.empty() && same_domain(slot.front(), node); });
-      return std::tuple(fellows, load_[node], mix(number << 32 | node));
+      return std::tuple(fellows(group, node), load_[node], mix(number << 32 | node));
     };
     for (std::size_t place = 0; place < widest_stripe; ++place) {
       if (place < group.size() && !group[place].empty()) continue;
@@ -174,7 +176,7 @@ class Regrouping {
   }
 
   // Moves one slot at most, so that an open version's receipts still count for enough shards.
-  void balance(Group& group) {
+  void balance(Group& group, bool across_domains) {
     const auto idlest =
         best([&](NodeId node) { return !map_.avoided(node); }, [&](NodeId node) { return load_[node]; });
     std::vector<Slot*> slots;
@@ -184,8 +186,28 @@ class Regrouping {
     std::ranges::sort(slots, std::greater(),
                       [&](const Slot* slot) { return std::pair(load_[slot->front()], slot); });
     for (Slot* slot : slots) {
-      const auto fit = [&](NodeId node) { return eases(*slot, node) && may_take(group, *slot, node); };
+      const auto fit = [&](NodeId node) {
+        const bool crosses = across_domains && !same_domain(slot->front(), node);
+        return eases(*slot, node) && (crosses ? may_cross(group, *slot, node) : may_take(group, *slot, node));
+      };
       if (const auto node = best(fit, [&](NodeId node) { return load_[node]; })) return give(*slot, *node);
+    }
+    if (across_domains) even_out_domains(group);
+  }
+
+  // A domain that has a whole slot too many or too few would make the group's stripes narrow or uneven.
+  void even_out_domains(Group& group) {
+    const std::ptrdiff_t whole = std::ssize(active_);
+    if (std::ranges::all_of(candidates_, [&](NodeId node) { return std::abs(excess(group, node)) < whole; }))
+      return;
+    for (Slot& slot : group) {
+      if (slot.empty()) continue;
+      const std::ptrdiff_t over = excess(group, slot.front());
+      const auto fit = [&](NodeId node) {
+        return over > 0 && !map_.avoided(node) && (over >= whole || excess(group, node) <= -whole) &&
+               may_cross(group, slot, node);
+      };
+      if (const auto node = best(fit, [&](NodeId other) { return load_[other]; })) return give(slot, *node);
     }
   }
 
@@ -205,7 +227,8 @@ class Regrouping {
     for (std::size_t group = 0; group < groups_.size(); ++group) widen(group);
     if (std::ranges::none_of(groups_, [this](const Group& group) { return writable(group); })) add_group();
     for (std::size_t group = 0; moved_ && group < map_.groups.size(); ++group) {
-      if (groups_[group] == map_.groups[group]) balance(groups_[group]);
+      if (groups_[group] == map_.groups[group])
+        balance(groups_[group], spaces.all_unused && map_.domains.kind != DomainKind::node);
     }
     return std::move(groups_);
   }
@@ -228,6 +251,10 @@ class Regrouping {
     return StripeChoice(map_, group, [](NodeId) { return true; }).width() > 0;
   }
   bool same_domain(NodeId a, NodeId b) const { return map_.domains.of(a) == map_.domains.of(b); }
+  std::ptrdiff_t fellows(const Group& group, NodeId node) const {
+    return std::ranges::count_if(
+        group, [&](const Slot& slot) { return !slot.empty() && same_domain(slot.front(), node); });
+  }
   bool eases(const Slot& slot, NodeId node) const {
     return !map_.avoided(node) && load_[slot.front()] > load_[node] + 1;
   }
@@ -257,6 +284,17 @@ class Regrouping {
     });
   }
 
+  // The slots that the node's domain has beyond its share of the group, times the number of nodes.
+  std::ptrdiff_t excess(const Group& group, NodeId node) const {
+    const auto size = domain_sizes_.find(map_.domains.of(node));
+    return fellows(group, node) * std::ssize(active_) -
+           (size != domain_sizes_.end() ? size->second : 0) * std::ssize(group);
+  }
+  // A past holder of another slot has no unpersisted shards then, and stays listed for the others.
+  bool may_cross(const Group& group, const Slot& slot, NodeId node) const {
+    return slots_of(group, node) == 0 && excess(group, slot.front()) > 0 && excess(group, node) < 0;
+  }
+
   template <class Fit, class Rank>
   std::optional<NodeId> best(const Fit& fit, const Rank& rank) const {
     std::optional<NodeId> found;
@@ -275,6 +313,8 @@ class Regrouping {
 
   const ClusterMap& map_;
   const bool moved_;
+  const std::vector<NodeId> active_;
+  std::map<std::uint32_t, std::ptrdiff_t> domain_sizes_;  ///< In active nodes.
   std::vector<Group> groups_;
   std::vector<std::uint32_t> load_;  ///< How many slots each node holds.
   std::vector<NodeId> candidates_;

@@ -15,12 +15,14 @@ std::vector<Group> first_groups(const Membership& members);
 struct Spaces {
   std::set<NodeId> cramped;  ///< Avoided nodes that lack room for the shards of their slots.
   std::set<NodeId> unused;   ///< Those in use by writers that neither have nor are owed an unpersisted shard.
+  bool all_unused = false;   ///< No version is open, and the archive has all the others.
 
   bool operator==(const Spaces&) const = default;
 };
 
 /// One step towards groups in which only live, active nodes hold slots, and all about equally many. A node
-/// holds one slot of a group at most, and two slots that are in different failure domains stay so.
+/// holds one slot of a group at most, and two slots that are in different failure domains stay so
+/// while any segment needs that.
 /// `moved` says that every unpersisted shard is with the first holder of its slot. Only then is a former
 /// holder forgotten, unless it has retired.
 ///

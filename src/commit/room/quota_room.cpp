@@ -22,10 +22,37 @@ Victim break_quota_deadlock(const CoordinatorState& state, const Line& line, con
                                          name_buffer_quota(quota))}};
 }
 
+// The part of a segment's room that it would not need if all nodes took shards.
+double narrowing(const NodeSessions& roster) {
+  const ClusterMap& map = roster.map();
+  const auto data_part = [&](const std::vector<NodeId>& nodes) {
+    const double width = std::max(best_striping(map.domains.sizes(nodes)).width, limits::parity_shards + 1);
+    return 1 - limits::parity_shards / width;
+  };
+  std::vector<NodeId> nodes = active_nodes(map.members);
+  std::erase_if(nodes, [&](NodeId node) { return map.avoided(node) && !roster.facts(node).out_of_space; });
+  const double usual = data_part(nodes);
+  std::erase_if(nodes, [&](NodeId node) { return !map.takes_new_segments(node) || map.spared(node); });
+  return std::max(0.0, 1 - data_part(nodes) / usual);
+}
+
 }  // namespace
 
+void assess_surcharges(const CoordinatorState& state, const Line& line) {
+  std::optional<double> part;
+  for (OpenVersion* version : line) {
+    if (!version->ranks.unassessed()) continue;
+    if (!part) part = state.ledger.quotas().empty() ? 0 : narrowing(state.roster);
+    version->ranks.assess(*part);
+  }
+}
+
 QuotaRoom::QuotaRoom(const Ledger& ledger, const OpenVersions& versions) : ledger_(ledger) {
-  for (const auto& [txn, version] : versions.all()) note_grant(version, version.room());
+  for (const auto& [txn, version] : versions.all()) {
+    note_grant(version, version.room());
+    for (const Quota* quota : quotas_over(ledger, version.record.run))
+      uses_[quota].surcharge += version.ranks.surcharge();
+  }
 }
 
 void QuotaRoom::choose_leaders(const Line& line, const Line& pressing) {
@@ -47,9 +74,11 @@ QuotaRoom::Left QuotaRoom::left(const std::string& run) const {
   Left least;
   for (const Quota* quota : quotas_over(ledger_, run)) {
     if (!quota->buffer_bytes) continue;
-    const auto use = uses_.find(quota);
-    const std::uint64_t bytes = less(*quota->buffer_bytes, committed_usage(ledger_, *quota).buffer_bytes +
-                                                               (use != uses_.end() ? use->second.open : 0));
+    const auto found = uses_.find(quota);
+    const Use use = found != uses_.end() ? found->second : Use{};
+    const std::uint64_t used = committed_usage(ledger_, *quota).buffer_bytes + use.open;
+    const std::uint64_t bytes =
+        less(std::max(*quota->buffer_bytes, *quota->buffer_bytes + use.surcharge), used);
     if (bytes < least.bytes) least = {bytes, quota};
   }
   return least;
@@ -99,7 +128,7 @@ Victim find_past_quota(const CoordinatorState& state, const OpenVersions& versio
     if (const Status full = check_archive_quotas(state.ledger, record.run, version->stored); !full.ok())
       return {{record.txn, full.message}};
     if (const auto most = quotas.most(record.run);
-        version->ranks.room() + version->ranks.shortfall() > most.bytes) {
+        less(version->ranks.room() + version->ranks.shortfall(), version->ranks.surcharge()) > most.bytes) {
       return {{record.txn, fmt::format("with its parity it can never fit in {}; write less or have it raised",
                                        name_buffer_quota(*most.quota))}};
     }

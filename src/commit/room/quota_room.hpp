@@ -31,6 +31,7 @@ class QuotaRoom {
  private:
   struct Use {
     std::uint64_t open = 0;
+    std::uint64_t surcharge = 0;  ///< See RankSet.
     const OpenVersion* leader = nullptr;
     std::uint64_t of_others = 0;  ///< In unfinished versions.
     bool blocks = false;
@@ -44,6 +45,10 @@ class QuotaRoom {
   const Ledger& ledger_;
   std::map<const Quota*, Use> uses_;  ///< Of all that are over an open version.
 };
+
+/// A quota does not count the parity that absent nodes add to open versions. Call it before the line is
+/// served.
+void assess_surcharges(const CoordinatorState& state, const Line& line);
 
 /// The version that a quota of either tier ends, if any. The line must have been served.
 Victim find_past_quota(const CoordinatorState& state, const OpenVersions& versions, const Line& line);

@@ -348,6 +348,7 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     Line line = form_line(state, versions);
     const Room room = survey_room(state, versions);
     state.roster.weigh_slow_nodes({room.used() + room.wanted, room.open + room.wanted, room.limit});
+    assess_surcharges(state, line);
     RoomAllocator rations(state, versions, line, room);
     rations.serve_all();
     for (OpenVersion* version : line) set_slack(versions, *version, rations.spare(*version) / line.size());

@@ -3,6 +3,7 @@
 #include "base/text.hpp"
 #include "base/units.hpp"
 #include "commit/ledger/lookups.hpp"
+#include "commit/ledger/run_names.hpp"
 #include "commit/protocol/validate.hpp"
 
 namespace cairn::commit {
@@ -25,6 +26,27 @@ std::uint64_t expiring_under(const Ledger& ledger, const Quota& quota) {
   std::uint64_t bytes = 0;
   for_runs_under(ledger, quota, [&](const std::string& run) { bytes += ledger.expiring_bytes(run); });
   return bytes;
+}
+
+// A prefix may be for runs that are yet to come, but a slip must not leave the runs that it meant unlimited.
+void check_prefix(const Ledger& ledger, const Quota& quota) {
+  const std::string& prefix = quota.prefix;
+  bool covers_any = false;
+  for_runs_under(ledger, quota, [&](const std::string& run) { covers_any |= ledger.exists(run); });
+  if (covers_any) return;
+  if (prefix.find_first_of("*?[") != std::string::npos)
+    fail(Errc::invalid, "the prefix {} is no pattern, and covers no run; give only how the names begin",
+         quote(prefix));
+  std::string folded = folded_name(prefix);
+  if (!folded.empty()) folded.pop_back();
+  for (auto near = ledger.spellings().lower_bound(folded);
+       near != ledger.spellings().end() && near->first.starts_with(folded); ++near) {
+    if (!covers(folded, near->first) || !ledger.exists(near->second)) continue;
+    fail(Errc::invalid,
+         "the prefix {} covers no run, and differs only in how it is typed from one that does; "
+         "see `cairn du`",
+         quote(prefix));
+  }
 }
 
 }  // namespace
@@ -80,6 +102,7 @@ void set_quota(Ledger& ledger, const Quota& quota) {
   if (fresh ? !quota.limits_any() : old->second == quota) return;
   if (fresh && ledger.quotas().size() >= most_quotas)
     fail(Errc::refused, "there are {} quotas, which is the limit; lift some first", most_quotas);
+  if (fresh) check_prefix(ledger, quota);
   ledger.save(quota);
 }
 

@@ -84,6 +84,15 @@ class RankSet {
   Millis room_age() const { return clock_ - grown_; }
   /// The room that ranks are waiting for.
   std::uint64_t shortfall() const { return shortfall_; }
+  /// The part of both that is only parity of stripes which were narrow because nodes were away.
+  std::uint64_t surcharge() const { return surcharge_; }
+  /// Whether they have asked for more since `assess`, which is given that part of it.
+  bool unassessed() const { return room_ + shortfall_ > assessed_; }
+  void assess(double part) {
+    const std::uint64_t more = room_ + shortfall_ - assessed_;
+    assessed_ += more;
+    surcharge_ += static_cast<std::uint64_t>(std::min(static_cast<double>(more) * part, 0x1p62));
+  }
   /// Meets wants in rank order while `free` lasts, and returns the ranks that got theirs.
   std::vector<std::uint32_t> grant(std::uint64_t& free);
 
@@ -122,6 +131,8 @@ class RankSet {
   std::uint32_t queued_ = 0;
   std::uint64_t room_ = 0;
   std::uint64_t shortfall_ = 0;
+  std::uint64_t assessed_ = 0;
+  std::uint64_t surcharge_ = 0;
   bool excused_ = false;
   Millis standstill_{0};
   Millis moved_{0};

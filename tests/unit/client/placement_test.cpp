@@ -145,5 +145,36 @@ TEST(Placement, AWriterChangesGroupsOnlyForAClearlyEmptierOne) {
   EXPECT_NE(holders_when_fuller_by(20), first);
 }
 
+TEST(Placement, NodesThatTakeNothingDoNotMakeAGroupLookEmpty) {
+  Nodes nodes(64);
+  for (commit::NodeView& node : nodes.map.nodes) node.fill = 60;
+  for (int small = 4; const NodeId node : nodes.holders(0)) {
+    nodes.map.nodes[node].avoided = small > 0;
+    nodes.map.nodes[node].fill = small-- > 0 ? 0 : 66;
+  }
+  nodes.publish();
+  for (std::uint32_t segment = 1; segment < 20; ++segment) nodes.holders(segment);
+  EXPECT_NE(nodes.placer.place({{.number = 20}}, MiB).value().group, 0);
+}
+
+TEST(Placement, RanksOneStrideApartStartInManyGroups) {
+  Nodes nodes(64);
+  for (const std::uint64_t stride : {1, 32, 63, 64, 128}) {
+    std::set<std::uint16_t> groups;
+    for (std::uint64_t writer = 0; writer < 32; ++writer)
+      groups.insert(Placer(nodes.links, writer * stride, 4096).place({}, MiB).value().group);
+    EXPECT_GE(groups.size(), 20U) << stride;
+  }
+}
+
+TEST(Placement, ALargeJobsRankLeavesAGroupThatIsFillingUp) {
+  Nodes nodes(64);
+  for (const NodeId node : nodes.holders(0)) nodes.map.nodes[node].fill = 60;
+  nodes.publish();
+  Placer placer(nodes.links, 0, 8000);
+  for (std::uint32_t offset = 0; offset < 20 * MiB; offset += MiB) placer.place({{}, offset}, MiB);
+  EXPECT_NE(placer.place({{}, 20 * MiB}, MiB).value().group, 0);
+}
+
 }  // namespace
 }  // namespace cairn::client

@@ -220,6 +220,43 @@ TEST(Groups, AClusterGrowsAndShrinksWithEvenLoadsAndFullWidth) {
   }
 }
 
+/// Regroups with nothing in the buffer, and returns the busiest node's shards over the mean.
+double unevenness_after_rest(Cluster& cluster) {
+  ClusterMap& map = cluster.map;
+  const auto next = [&] { return regroup(map, [](NodeId) { return false; }, true, {.all_unused = true}); };
+  for (int round = 0; round < 20; ++round) map.set_groups(next());
+  EXPECT_EQ(next(), map.groups);
+  std::vector<double> shards(map.members.size());
+  double total = 0;
+  for (std::size_t group = 0; group < map.groups.size(); ++group) {
+    const StripeChoice choice = cluster.choice(group);
+    for (std::uint64_t draw = 0; draw < 200; ++draw, total += choice.width()) {
+      for (const NodeId node : cluster.holders(group, choice.draw(choice.width(), mix(draw << 16 | group))))
+        ++shards[node];
+    }
+  }
+  return std::ranges::max(shards) * static_cast<double>(active_nodes(map.members).size()) / total;
+}
+
+TEST(Groups, RacksThatHaveShrunkShedSlotsOnceTheBufferIsUnused) {
+  Membership members = racks(std::vector<std::uint32_t>(16, 2));
+  Cluster cluster(members);
+  for (const Tenure tenure : {Tenure::leaving, Tenure::retired}) {
+    members[0].tenure = members[2].tenure = tenure;
+    cluster.change(members);
+  }
+  EXPECT_EQ(cluster.loads()[1], 32);
+  EXPECT_LT(unevenness_after_rest(cluster), 1.15);
+}
+
+TEST(Groups, NewRacksGetTheirShareOnceTheBufferIsUnused) {
+  Cluster cluster(racks({4, 4, 4, 4}));
+  const Membership all = racks(std::vector<std::uint32_t>(8, 4));
+  for (int nodes = 17; nodes <= 32; ++nodes) cluster.change({all.begin(), all.begin() + nodes});
+  EXPECT_LT(unevenness_after_rest(cluster), 1.15);
+  for (std::size_t group = 0; group < 32; ++group) EXPECT_EQ(cluster.choice(group).width(), 8U) << group;
+}
+
 /// Regroups once while those nodes are down, though not for long, and an open version has used them.
 void miss(Cluster& cluster, const std::set<NodeId>& missed) {
   ClusterMap& map = cluster.map;

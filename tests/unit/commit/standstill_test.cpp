@@ -501,6 +501,28 @@ TEST_F(Standstill, OneUsersOpenVersionsLeaveAnotherAShareOfTheLimit) {
   EXPECT_TRUE(open(limits::open_versions + 2));
 }
 
+TEST_F(Standstill, AQuotaDoesNotCountTheParityThatADeadNodeAdds) {
+  ask(query::SetQuota{{"ada", 500 * MiB}});
+  facts[3].disk_failed = true;
+  live(500ms);
+  Writing& writing = begin(1, "ada/run", "a");
+  writing.wanted = 600 * MiB;
+  live(500ms);
+  EXPECT_GE(verdicts.at(1).allowed, writing.wanted);
+  writing.spent = std::exchange(writing.wanted, 760 * MiB);
+  live(500ms);
+  EXPECT_THAT(ending(1).message, HasSubstr("can never fit in the buffer quota"));
+}
+
+TEST_F(Standstill, AQuotaForAPatternOrAMistypedPrefixIsRefused) {
+  commit(1, "ada/melt", MiB);
+  commit(2, "odd*/melt", MiB);
+  for (const char* prefix : {"ada/*", "ada*", "*", "/ada/", "./ada/", "Ada/", "ada/ ", "/"})
+    EXPECT_EQ(ask(query::SetQuota{{prefix, GiB}}).status.code, Errc::invalid) << prefix;
+  for (const char* prefix : {"ada/", "ada", "ad", "ada-", "ada/new/", "bob/", "odd*/"})
+    EXPECT_TRUE(ask(query::SetQuota{{prefix, GiB}}).status.ok()) << prefix;
+}
+
 TEST_F(Standstill, WhatTheSmallestNodeCannotTakeIsRefused) {
   facts[2].capacity_bytes = facts[3].capacity_bytes = 100 * MiB;
   live(500ms);
