@@ -4,6 +4,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Jobs, ranks and restarts
 
+- [A `fit` mark gave an open version a parent that its job never had](fit-mark-gives-a-false-parent.md)
+- [A look at the newest version let a running job undo a `rewind`](look-undoes-a-rewind.md)
 - [`rm` did not see a batch job that had only called `open`](rm-misses-a-job-that-only-opens.md)
 - [In a run without steps, a rule pruned the real versions after a fresh start](fresh-start-without-steps-prunes-the-run.md)
 - [`abort` succeeded on a version that had committed](abort-succeeds-on-a-committed-version.md)
@@ -147,6 +149,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Unchanged programs
 
+- [Two restarts under `cairn exec` failed every time](exec-restart-after-a-note-or-a-rewind.md)
+- [A checkpoint that the program deleted as bad stayed the restart point](exec-revives-a-deleted-checkpoint.md)
+- [Under `cairn exec`, one rank's checkpoint could go on after its commit unnoticed](exec-checkpoint-goes-on-after-a-meeting.md)
+- [A first job under `cairn exec` that saved nothing left the real files changed](exec-first-job-is-not-undone.md)
 - [`cairn exec` stopped a program whose second checkpoint came at once](exec-stops-at-a-quick-second-checkpoint.md)
 - [The watchers paired a checkpoint with a later step's side file](exec-side-file-is-of-a-later-step.md)
 - [Under `cairn exec`, a rank with fewer files than last time held the commit for ever](exec-waits-for-a-rank-with-fewer-files.md)

@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from exec_support import PROGRAMS, Site, files_in, preloadable
-from faults.cluster import BIN, Cluster
+from faults.cluster import BIN, Cluster, wait_for
 
 pytestmark = preloadable
 
@@ -98,6 +98,58 @@ def test_a_real_file_comes_back_if_no_version_has_replaced_it(site: Site) -> Non
     assert "chk.1" not in site.left()
     site.exec(1, FLAGS, *CASES, "one_checkpoint")
     assert (site.folder / "chk.1").read_text() == "real"
+
+
+@pytest.mark.parametrize(("state", "way"), [("chk", "dies"), ("chk", "ends"), ("chk/state", "dies")])
+def test_a_first_job_that_saves_nothing_is_undone(site: Site, state: str, way: str) -> None:
+    for name, text in (state, "real"), (state.replace("chk", "chk.old"), "older"), ("clock", "old"):
+        (site.folder / name).parent.mkdir(exist_ok=True)
+        (site.folder / name).write_text(text)
+    flags = ["--match", "chk*", "--also", "clock", "--end"]
+    site.exec(1, [*flags, "mistyped"], *CASES, "rotates_and_may_die", state, way, succeeds=False)
+    output = site.exec(1, [*flags, "done"], *CASES, "rotates_and_may_die", state, "ends")
+    assert "['real', 'older', 'old']" in output
+
+
+@pytest.mark.parametrize("case", ["writes_each_field", "writes_a_file_after_the_end"])
+def test_a_first_checkpoint_may_not_go_on(site: Site, case: str) -> None:
+    output = site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, case, succeeds=False)
+    assert "in turns" in output and site.fit() == []
+
+
+def test_an_empty_marker_joins_its_checkpoint(site: Site) -> None:
+    site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, "marks_after_a_barrier")
+    assert site.files(site.fit()[-1]) == {"chk.2": b"chk.2", "chk.2.ok": b""}
+
+
+@pytest.mark.parametrize(("words", "fit"), [
+    ("ends chk.2", [1]), ("aborts chk.2", [1]), ("computes chk.2", [1]), ("ends chk.2 chk.1", [1, 2]),
+    ("saves chk.2", [1, 2, 3])])
+def test_a_checkpoint_that_is_deleted_as_bad_turns_unfit(site: Site, words: str, fit: list[int]) -> None:
+    def meanwhile() -> None:
+        wait_for("the mark", lambda: (site.saved(), site.fit()) == ([1, 2], [1]))
+        (site.folder / "enough").touch()
+
+    if "computes" in words:
+        site.meanwhile = meanwhile
+    site.exec(1, FLAGS, *CASES, "deletes_checkpoints", *words.split(), succeeds="aborts" not in words)
+    assert site.fit() == fit
+
+
+def test_a_side_file_keeps_no_later_folder(site: Site) -> None:
+    flags = [*FLAGS, "--also", "chk.*/info"]
+    for _ in 1, 2:
+        site.exec(1, flags, *CASES, "has_a_note_in_each_folder")
+    site.cluster.run("mark", site.run, 2, "unfit")
+    assert "['chk.1']" in site.exec(1, flags, *CASES, "has_a_note_in_each_folder")
+
+
+def test_steps_go_on_after_a_note_that_has_none(site: Site) -> None:
+    for _ in 1, 2:
+        site.exec(1, FLAGS, *CASES, "has_a_note_in_each_folder")
+    site.cluster.run("put", site.run, "next", f"note={__file__}", "--base", "newest")
+    site.exec(1, FLAGS, *CASES, "has_a_note_in_each_folder")
+    assert site.cluster.json("ls", site.run)[-1]["step"] == 3
 
 
 def test_a_restart_destroys_no_side_file(site: Site, tmp_path: Path) -> None:

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "base/threads.hpp"
+#include "posix/census.hpp"
 #include "posix/hooks/process.hpp"
 #include "posix/meeting.hpp"
 
@@ -21,6 +22,14 @@ std::unique_lock<JobMutex> lock_within(Millis patience) {
 
 bool has_ended_checkpoint(const Job& job) {
   return job.signs.want_commit() || job.signs.held > 0 || has_fresh_sign(job);
+}
+
+/// A program that deletes a checkpoint to make room begins the next well within this time.
+void look_at_deletions() try {
+  if (const auto lock = lock_within(0ms)) look_for_withdrawal(current_job(), idle_quiet);
+} catch (const std::exception& error) {
+  announce_stop("deleting a checkpoint", error.what());
+  end_process(stopped_code);
 }
 
 /// In glibc this is a bare futex.
@@ -47,6 +56,7 @@ void Watcher::run() {
   const Inside inside;
   for (Instant next_look{}; job_runs(); std::this_thread::sleep_for(100ms)) {
     if (answered_ != asked_) answer_exit();
+    if (!has_left_) look_at_deletions();
     if (!has_left_ && is_due()) {
       roll_.call();
       attend();
@@ -106,6 +116,7 @@ std::optional<std::string> Watcher::save_before_exit(int status, Millis patience
     if (const auto lock = lock_within(100ms)) {
       Job& job = current_job();
       job.note_side_files();
+      if (patience > 0ms) look_for_withdrawal(job, 0ms);
       const bool is_unsaved =
           has_ended_checkpoint(job) || (status == 0 && (job.draft->has_bytes() || job.some_unsaved));
       const bool is_settled = !is_unsaved && (status != 0 || last_meeting_ > asked);

@@ -238,8 +238,25 @@ TEST_F(Lines, AVersionThatIsMarkedFitMeanwhileIsNotAbandoned) {
   restore(2);
   const Report writer = begin(4, 110, {});
   mark(3, false);
-  EXPECT_EQ(end(writer).state, State::committed);
+  EXPECT_THAT(end(writer).ending.message, HasSubstr("second history"));
+  EXPECT_EQ(point(), 3);
+  mark(3);
+  const Report with_own_id = begin(5, 110, {.judged = false});
+  mark(3, false);
+  EXPECT_EQ(end(with_own_id).state, State::committed);
   EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, OnlyARestoreIntoItsFolderAnswersARewind) {
+  const Saving in_place{.intent = {.folder = 1}};
+  restore(3, "second", 1);
+  save(4, 120, in_place);
+  rewind(5, 2);
+  restore(5, "second", 2);
+  get(5);
+  EXPECT_THAT(refusal(6, 140, in_place), HasSubstr("state is older"));
+  restore(5, "second", 1);
+  save(6, 100, in_place);
 }
 
 TEST_F(Lines, ABranchContinuesWhatItRestoredWhateverItsStep) {

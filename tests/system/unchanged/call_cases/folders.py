@@ -3,6 +3,7 @@
 import os
 import signal
 import sys
+import time
 from pathlib import Path
 
 from call_cases.kit import WORLD, case, create, end, first_alone, got, save
@@ -84,3 +85,71 @@ def links_the_latest() -> None:
     file.write_text(str(step))
     link.unlink(missing_ok=True)
     link.symlink_to(f"chk.{step}")
+
+
+@first_alone
+def rotates_and_may_die() -> None:
+    """The checkpoint is `chk`, or a file in it."""
+    state, way = Path(sys.argv[2]), sys.argv[3]
+    got([file.read_text() for file in (state, Path(str(state).replace("chk", "chk.old")), Path("clock"))])
+    Path("clock").write_text("new")
+    if state.parent.name:
+        os.remove("chk.old/state")
+    os.rename("chk", "chk.old")
+    state.parent.mkdir(exist_ok=True)
+    state.write_text("new")
+    if way == "dies":
+        os.kill(os.getpid(), signal.SIGKILL)
+
+
+def write_and_rename(name: str) -> None:
+    Path(f"{name}.tmp").write_text(name)
+    os.rename(f"{name}.tmp", name)
+    WORLD.Barrier()
+
+
+@case
+def writes_each_field() -> None:
+    for field in "density", "energy":
+        write_and_rename(f"chk.100.{field}")
+
+
+@case
+def writes_a_file_after_the_end() -> None:
+    write_and_rename("chk.fields")
+    Path("chk.clock").write_text("1")
+    while True:
+        time.sleep(0.01)
+        WORLD.Barrier()
+
+
+@case
+def marks_after_a_barrier() -> None:
+    for name in "chk.1", "chk.2":
+        write_and_rename(name)
+        Path(f"{name}.ok").touch()
+        WORLD.Barrier()
+
+
+@case
+def deletes_checkpoints() -> None:
+    save("chk.1")
+    save("chk.2")
+    for name in sys.argv[3:]:
+        os.remove(name)
+    if sys.argv[2] == "aborts":
+        WORLD.Abort(1)
+    if sys.argv[2] == "saves":
+        WORLD.Barrier()
+        save("chk.3")
+    while sys.argv[2] == "computes" and not os.path.exists("enough"):
+        time.sleep(0.01)
+
+
+@case
+def has_a_note_in_each_folder() -> None:
+    got(sorted(map(str, Path().glob("chk*"))))
+    step = len([file.read_text() for file in Path().glob("chk.*/state")]) + 1
+    os.makedirs(f"chk.{step}", exist_ok=True)
+    Path(f"chk.{step}/info").write_text("note")
+    save(f"chk.{step}/state")

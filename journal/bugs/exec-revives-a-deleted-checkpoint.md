@@ -1,0 +1,8 @@
+# A checkpoint that the program deleted as bad stayed the restart point
+
+- **Found by** a tester (a model): `exec-revives-a-deleted-checkpoint`.
+- **Cause:** a deletion was looked for only at the meeting after a watchers' commit.
+- **Fix:** the rank that deletes the last version's first file looks at the folder 5 s later, or at its exit. If that version's files are gone, none is new, and an older checkpoint of their kind is left, the version turns unfit.
+- **Rejected:** marking at the next meeting. A program that makes room by "delete, barrier, write" would have all its versions unfit. One that cleans up at its end keeps them fit too.
+- **Test:** `test_a_checkpoint_that_is_deleted_as_bad_turns_unfit` in test_exec_rules.py.
+- **Limit:** a kill, or another rank's abort, within those 5 s leaves it fit.

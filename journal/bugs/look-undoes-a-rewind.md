@@ -1,0 +1,7 @@
+# A look at the newest version let a running job undo a `rewind`
+
+- **Found by** a tester (a model): `look-lets-a-running-job-undo-a-rewind`.
+- **Cause:** any read after the rewind counted as going back, also a restore into another folder for a plot.
+- **Fix:** a job that saves the folder into which it has restored goes back only by a restore into that folder.
+- **Test:** `Lines.OnlyARestoreIntoItsFolderAnswersARewind`.
+- **Open:** a run's first job has restored nothing, so its look equals going back through an input folder.
