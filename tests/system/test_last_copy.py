@@ -2,7 +2,7 @@
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (REFUSED, UNAVAILABLE, MiB, Start, block, check, content, damage, drain_held, info,
+from support import (REFUSED, MiB, Start, block, check, content, damage, drain_held, info,
                      largest, put, put_cold, start_rank, wait_state)
 from test_lost_packs import FLAGS, Folder, alone, check_alone, delete, packs, put_persisted, wait_unhealthy
 
@@ -114,8 +114,12 @@ def test_verify_takes_no_silent_node_for_damage(cluster: Cluster) -> None:
     with drain_held(cluster):
         put(cluster, "r", 1, 32 * MiB)
         cluster.run("wait")
-        with cluster.paused((cluster.coordinator() + 1) % 4):
-            assert cluster.run("verify", "r", 1, "--timeout", "3s", code=None).code in (0, UNAVAILABLE)
+        silent = (cluster.coordinator() + 1) % 4
+        with cluster.paused(silent):
+            verify = cluster.spawn("verify", "r", 1)
+            for _ in range(2):
+                cluster.wait_status("its silence", lambda now: not now["nodes"][silent]["serving"])
+        verify.finish()
 
 
 def test_nodes_that_retire_take_no_last_good_copy_with_them(start: Start) -> None:

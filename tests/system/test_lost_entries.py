@@ -221,11 +221,12 @@ def test_nothing_is_deleted_until_its_records_copy_is_rewritten(cluster: Cluster
     before = packs()
     for call in ("sync", "fsync"):
         (faults / call).touch()
-    cluster.run("prune", "r", "--keep-last", 1)
-    cluster.wait_status("the failure", lambda now: "log cannot be" in str(now["problems"]) or not packs())
+    prune = cluster.spawn("prune", "r", "--keep-last", 1)
+    cluster.wait_status("the failure", lambda now: "be rewritten" in str(now["problems"]) or not packs())
     assert packs() == before
     for call in ("sync", "fsync"):
         (faults / call).unlink()
+    prune.finish()
     wait_for("the packs to go", lambda: not packs())
 
 

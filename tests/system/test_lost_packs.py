@@ -174,8 +174,8 @@ def test_persist_takes_no_earlier_success_for_a_check_that_fails(cluster: Cluste
         assert succeed(job.step("is-persisted", version=1)) == [False]
         cluster.set_archive("latency_ms=0")
         cluster.run("persist", "r", 1)  # Its check comes after that one.
-        for folder in (cluster.dir / "archive/cairn").iterdir():
-            folder.rename(tmp_path / folder.name)
+        for folder in "log", "incarnations":
+            (cluster.dir / "archive/cairn" / folder).rename(tmp_path / folder)
         assert succeed(job.step("is-persisted", version=1)) == [False]
 
 
@@ -269,8 +269,11 @@ def test_an_index_in_cold_storage_clears_nothing(cluster: Cluster) -> None:
 
 @pytest.mark.parametrize("purged", [False, True])
 def test_a_versions_own_cold_index_clears_it_if_its_packs_add_up(cluster: Cluster, purged: bool) -> None:
-    put_persisted(cluster, 1, 16 * MiB)
-    away = (cluster.coordinator() + 1) % len(NODES)
+    # The index is so large that the node with the fewest bytes has no copy of it.
+    keys = [block(cluster, content("key", number, 100).hex(), b"x") for number in range(400)]
+    cluster.run("put", "r", 1, block(cluster, "data", content("r", 1, 15 * MiB)), *keys)
+    cluster.run("persist", "r", 1)
+    away = min(NODES, key=lambda node: sum(file_sizes(shard_files(cluster, node)).values()))
     cluster.kill(away)
     cluster.run("evict", "r", 1)
     os.utime(packs(cluster, "index-*")[0], (0, 0))

@@ -446,7 +446,8 @@ commit::PackFindings PackChecker::check(const commit::CheckTask& task, const std
   lock.unlock();
   (void)attempt([&] { work.renew_failed(); });
   if (findings.value().lacking.empty()) {
-    const auto logged = attempt([&] { demand_log_end(*archive_, task.confirms_up_to, {.stop = stop}); });
+    const auto logged =
+        attempt([&] { demand_log_end(*archive_, task.confirms_up_to, archive::task_patience(stop)); });
     // Another node may have the right archive.
     if (!logged.ok()) fail(Errc::unavailable, "{}", logged.failure().message);
   }
