@@ -266,14 +266,16 @@ Buffer SegmentReader::finish(Pending pending) {
     }
     if (surely_gone(buffered.code()) && surely_gone(archived.code())) {
       // The question brings a fresh map, so only a second absence counts.
-      const Status meaning = explain_absence(pending.range.segment.id, archived.failure());
+      Status meaning = explain_absence(pending.range.segment.id, archived.failure());
       if (meaning.code == Errc::unavailable) {
         retry.again(meaning);
       } else if (std::exchange(absent_before, true)) {
+        if (meaning.code == Errc::lost) meaning.message += " (" + buffered.failure().message + ")";
         raise(meaning);
       }
       continue;
     }
+    absent_before = false;
     Status why = surely_gone(buffered.code()) ? archived.failure() : buffered.failure();
     if (why.code != Errc::refused && archived.code() == Errc::refused)
       why.message += "; and from the archive: " + archived.failure().message;

@@ -1,5 +1,7 @@
 #include "client/segments/shard_fetch.hpp"
 
+#include <fmt/ranges.h>
+
 #include <algorithm>
 
 #include "base/crc32c.hpp"
@@ -138,7 +140,7 @@ void ShardFetch::ask(std::uint32_t index, Span span) {
 
 ShardFetch::Request ShardFetch::send(std::uint32_t index, Span span, std::size_t holder, const Buffer& place,
                                      Millis only_if_within) {
-  Request sent{span, holder};
+  Request sent{.asked = span, .holder = holder, .doubt = shards_[index].doubt};
   if (only_if_within > 0ms) sent.offered = Clock::now();
   sent.call.reset(new std::stop_source);
   const protocol::ReadShard request{range_.segment.shard(index),
@@ -418,7 +420,15 @@ bool ShardFetch::too_many_gone() const {
 }
 
 Status ShardFetch::explain() const {
-  if (too_many_gone()) return {Errc::not_found, "too few of a segment's shards are left in the buffer"};
+  if (too_many_gone()) {
+    std::vector<NodeId> lacking;
+    for (const Shard& shard : shards_) {
+      if (shard.ever_asked && surely_gone(shard.failure.code)) lacking.push_back(holder_of(shard));
+    }
+    return failure(Errc::not_found,
+                   "too few of a segment's shards are left in the buffer, as nodes {} lack theirs",
+                   fmt::join(lacking, ", "));
+  }
   const auto unsure = std::ranges::find_if(
       shards_, [](const Shard& shard) { return !shard.failure.ok() && !surely_gone(shard.failure.code); });
   if (unsure == shards_.end()) return {Errc::corrupt, "no set of a segment's shards gives the right bytes"};

@@ -413,6 +413,26 @@ TEST_F(Fetch, ASlotsEarlierHolderServesAndItsSilenceProvesNothing) {
   EXPECT_EQ(start(0, length).finish().code(), Errc::unavailable);
 }
 
+TEST_F(Fetch, NoMixOfSilentAndEarlierHoldersMakesASegmentSeemGone) {
+  for (std::uint32_t seed = 0; seed < 600; ++seed) {
+    std::mt19937 random(seed);
+    replies[spare] = random() % 2 == 0 ? Reply::busy : Reply::missing;
+    std::uint32_t gone = 0;
+    for (NodeId node = 0; node < width; ++node) {
+      replies[node] = std::array{Reply::bytes, Reply::bytes, Reply::missing, Reply::busy}[random() % 4];
+      map.nodes[node].up = random() % 3 > 0;
+      slot_of(node) = std::array<commit::Slot, 3>{{{node}, {spare, node}, {node, spare}}}[random() % 3];
+      const bool sure = slot_of(node).size() == 1 || replies[spare] == Reply::missing;
+      gone += sure && replies[node] == Reply::missing ? 1 : 0;
+    }
+    publish();
+    const std::uint32_t offset = random() % length;
+    const auto read = start(offset, 1 + random() % (length - offset)).finish();
+    ASSERT_TRUE(gone > 2 || !surely_gone(read.code())) << "seed " << seed;
+    ASSERT_TRUE(gone > 2 || !surely_gone(verified_read())) << "seed " << seed;
+  }
+}
+
 TEST_F(Fetch, ARedirectGivesNoBytes) {
   replies[1] = Reply::redirect;
   EXPECT_TRUE(start(0, length).finish().value().empty());
