@@ -9,5 +9,6 @@
 - **Cost:** A program that writes runs in turn may wait 3 s again for a run that it begins later.
 - **Later:** Several members that paused at once shared the lead, and so no longer counted towards the others' half; a tester (a model) showed that three of 20 then cost another its version.
   They count now (`MembersThatPauseStillCountTowardsTheHalf`).
-- **Left:** It is still a guess, so members that pause with nearly all of the buffer between them can abort each other.
-  A writer could name the thread that feeds it, so that only versions with a thread in common lead together. That was not built.
+- **Then:** Three members that paused with nearly all of the buffer between them still aborted one (`pausing-members-abort-each-other`). A writer now names the thread that began it.
+  Against its job's other threads, the largest member keeps the lead through a pause of half its deadline, up to 30 s (`MembersWithTheirOwnThreadsLeaveThePausedLargestItsHalf`).
+- **Left:** Longer pauses can still cost a member its version. The lead cannot last until the deadline, because one script may feed several processes in turn. Such a script now waits that long, where it waited 3 s.

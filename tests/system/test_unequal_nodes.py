@@ -1,5 +1,6 @@
 """Nodes of two sizes."""
 
+import os
 import re
 from concurrent.futures import ThreadPoolExecutor
 
@@ -61,6 +62,15 @@ def test_small_nodes_stay_unused_while_a_large_one_is_down(start: Start) -> None
         put(cluster, "r", 1, 20 * MiB, "--when-full", "refuse")
         assert not shard_files(cluster, 4) and not shard_files(cluster, 5)
         check(cluster, "r", 1, 20 * MiB)
+
+
+def test_a_put_that_can_never_fit_does_not_wait_for_a_node(start: Start) -> None:
+    cluster = start_sized(start, 64, 64, 8, 8)
+    cluster.kill(2 if cluster.coordinator() == 3 else 3)
+    cluster.wait_status("the loss", lambda now: now["room"] and 0 < now["room"]["limit_bytes"] < 24 * MiB)
+    state = cluster.dir / "state"
+    state.write_bytes(os.urandom(30 * MiB))
+    cluster.run("put", "r", 1, f"state={state}", "--timeout", "100s", code=FULL)
 
 
 def stop_a_large_node(cluster: Cluster) -> int:

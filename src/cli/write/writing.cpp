@@ -107,6 +107,7 @@ std::jthread watch_for_abort(const client::Writer& writer) {
 void fill_or_abort(Transaction& transaction, const Part& part, Progress& progress) {
   try {
     const std::jthread watch = watch_for_abort(client::Writer::of(transaction));
+    client::Writer::of(transaction).announce(part.bytes.value_or(0));
     part.fill(transaction, progress);
   } catch (const Error& error) {
     end_children();

@@ -48,7 +48,7 @@ struct Part {
   std::optional<VersionId> version;
   Participant me;
   WriteOptions options;
-  std::optional<std::uint64_t> bytes;  ///< For the progress line.
+  std::optional<std::uint64_t> bytes;  ///< If they are known ahead.
   std::function<void(Transaction&, Progress&)> fill;
   commit::Intent intent;
 };

@@ -37,6 +37,9 @@ class SegmentWriter {
   format::SegmentBuilder& open(std::size_t capacity);
   /// Sends the open segment, without waiting for it to be stored. A rank's may yet be `moved`.
   format::SegmentRef seal();
+  /// Of the frames in all its segments, before compression.
+  std::uint64_t raw_bytes() const { return raw_bytes_; }
+  void count_raw(std::uint32_t bytes) { raw_bytes_ += bytes; }
 
   /// These two are final only after `finish`.
   commit::Totals totals() const;
@@ -65,6 +68,7 @@ class SegmentWriter {
   MemoryPool::Piece piece_;
   std::optional<format::SegmentBuilder> open_;
   commit::Totals totals_;
+  std::uint64_t raw_bytes_ = 0;
 };
 
 }  // namespace cairn::client

@@ -315,6 +315,7 @@ std::size_t Packer::admit(const format::FrameBody& body) {
     segment_ = &segments_.open(capacity_);
     context_.effort_budget.held_up(Clock::now() - began);
   }
+  segments_.count_raw(body.raw_bytes);
   return keys_.add_frame(segment_->size(), stored);
 }
 

@@ -1,5 +1,7 @@
 #include "client/write/writer.hpp"
 
+#include <unistd.h>
+
 #include <cstdio>
 
 #include "base/interrupt.hpp"
@@ -100,6 +102,7 @@ Writer::Writer(Turn turn, Context& context, commit::Report& report, VersionId ve
       intake_(context, spools_, stop_.get_token()),
       in_background_(spools_) {
   report.writing = {version, me.attempt, me.rank, me.ranks, options};
+  report.writing->thread = mix(std::hash<std::thread::id>()(std::this_thread::get_id()) + getpid());
   if (options.base) {
     base_.emplace(context, run_, *options.base, context.patience());
     erasures_.emplace();
@@ -465,7 +468,7 @@ void Writer::run() {
                             nonce_,
                             {context_.options.timeout, stop_.get_token()},
                             options_.when_full == WhenFull::wait ? options_.room_wait : 0ms,
-                            [&](std::uint64_t wanted) { await_room(wanted, segments.totals().stored_bytes); },
+                            [&](std::uint64_t wanted) { await_room(wanted, segments); },
                             gauge_,
                             [stop = stop_] { stop.request_stop(); },
                             (std::hash<std::string>()(me_.job) >> 1) + me_.rank,
@@ -527,7 +530,7 @@ void Writer::write(SegmentWriter& segments) {
   list.move_segments(segments.moved());
   SortedKeys keys = sorted();
   // The index's pages are compressed but have much parity, which comes to about the keys' own size.
-  await_room(segments.totals().footprint + keys.bytes, segments.totals().stored_bytes);
+  await_room(segments.totals().footprint + keys.bytes, segments);
 
   const Instant sealed = Clock::now();
   commit::Receipt receipt;
@@ -566,13 +569,17 @@ void Writer::write(SegmentWriter& segments) {
   hand_in(keys, receipt, sent_at);
 }
 
-void Writer::await_room(std::uint64_t wanted, std::uint64_t stored) {
+void Writer::await_room(std::uint64_t wanted, const SegmentWriter& segments) {
   end_host_turn();
+  const std::uint64_t stored = segments.totals().stored_bytes;
+  const std::uint64_t packed = segments.raw_bytes();
+  const std::uint64_t known = options_.base || reuse_ ? 0 : std::max(announced_.load(), stats().bytes);
   const auto granted = [wanted](const Standing& standing) { return standing.verdict->allowed >= wanted; };
   bool must_wait = false;
   const auto spend = [&](commit::Writing& writing, const Standing& standing) {
     writing.wanted = wanted;
     writing.stored = stored;
+    if (packed > 0) writing.foreseen = static_cast<std::uint64_t>(Uint128{wanted} * known / packed);
     must_wait = !granted(standing);
     if (!must_wait) writing.spent = wanted;
     // Reporting when half the slack is used keeps the next segment from having to ask.

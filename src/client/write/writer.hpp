@@ -25,6 +25,8 @@ class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are f
   VersionId version() const { return version_; }
   TxnId txn() const { return txn_; }
   std::uint32_t rank() const { return me_.rank; }
+  /// All its puts will have so many bytes.
+  void announce(std::uint64_t bytes) { announced_ = bytes; }
   void put(std::string_view key, ByteView bytes, const Layout& layout, bool borrow);
   /// The next block of the rank's log, which is not empty. See Piece::bounds.
   void put_logged(std::string_view key, ByteView bytes, std::vector<std::uint32_t> bounds);
@@ -97,7 +99,7 @@ class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are f
 
   void run();
   void write(SegmentWriter& segments);
-  void await_room(std::uint64_t wanted, std::uint64_t stored);
+  void await_room(std::uint64_t wanted, const SegmentWriter& segments);
   /// Returns the `sent_at` for hand_in: Standing::moves as of the home that it has sent the keys to.
   std::optional<std::uint64_t> hand_in_early(const SortedKeys& keys, const commit::Receipt& receipt);
   void hand_in(const SortedKeys& keys, const commit::Receipt& receipt, std::optional<std::uint64_t> sent_at);
@@ -128,6 +130,7 @@ class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are f
   std::optional<Erasures> erasures_;  ///< With a base. The thread reads them once the intake is closed.
   std::optional<Reuse> reuse_;
   DeviceCopy device_;
+  std::atomic<std::uint64_t> announced_ = 0;
   std::atomic<bool> committing_ = false;
   std::atomic<bool> in_background_;  ///< A guess, until commit is called.
   std::atomic<bool> borrows_ = false;

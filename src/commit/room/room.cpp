@@ -63,11 +63,14 @@ std::uint64_t unevenness_beyond(const NodeSessions& roster, std::uint64_t used) 
   return unevenness - std::min(unevenness, elsewhere);
 }
 
-// Whether nodes turn its shards away, though it has been granted the room.
-bool meets_full_nodes(const NodeSessions& roster, const OpenVersion& version) {
-  if (!version.ranks.any_held()) return false;
+bool any_nearly_full(const NodeSessions& roster) {
   return std::ranges::any_of(roster.taking_nodes(),
                              [&](NodeId node) { return nearly_full(roster.facts(node)); });
+}
+
+// Whether nodes turn its shards away, though it has been granted the room.
+bool meets_full_nodes(const NodeSessions& roster, const OpenVersion& version) {
+  return version.ranks.any_held() && any_nearly_full(roster);
 }
 
 bool waits_for_room(const NodeSessions& roster, const OpenVersion& version) {
@@ -97,6 +100,13 @@ bool sizes_differ(const NodeSessions& roster) {
   return std::ranges::adjacent_find(nodes, std::not_equal_to(), size) != nodes.end();
 }
 
+Victim never_fits(const OpenVersion& version, std::uint64_t whole) {
+  return {{version.record.txn,
+           fmt::format("with its parity it can never fit in the buffer, which takes {}; write less or "
+                       "enlarge the buffer",
+                       format_size(whole))}};
+}
+
 // One that asked not to wait, has waited too long, or can never fit.
 Victim find_refused(const CoordinatorState& state, const Line& line, const OpenVersions& versions) {
   if (std::ranges::none_of(line, &OpenVersion::blocked)) return std::nullopt;
@@ -107,12 +117,8 @@ Victim find_refused(const CoordinatorState& state, const Line& line, const OpenV
     if (!version->blocked) continue;
     const TxnId txn = version->record.txn;
     if (whole > 0 && version->ranks.room() + version->ranks.shortfall() > whole &&
-        (!sizes_differ(state.roster) || version->record.times.room_wait > shrinking_grace)) {
-      return {
-          {txn, fmt::format("with its parity it can never fit in the buffer, which takes {}; write less or "
-                            "enlarge the buffer",
-                            format_size(whole))}};
-    }
+        (!sizes_differ(state.roster) || version->record.times.room_wait > shrinking_grace))
+      return never_fits(*version, whole);
     // Nodes report at different moments, so one that fills fast seems fuller than the rest. Unevenness alone
     // refuses a version only when all have had time to report again.
     needed += version->ranks.shortfall();
@@ -206,7 +212,8 @@ bool one_may_finish(const CoordinatorState& state, const Line& line) {
   const std::uint64_t half = Room{writable(state.roster.live_capacity())}.half();
   return std::ranges::any_of(line, [&](const OpenVersion* version) {
     return !version->finished() && version->room() <= half && !waits_for_room(state.roster, *version) &&
-           version->grew_within(finishing_grace, state.now);
+           (version->grew_within(finishing_grace, state.now) ||
+            pauses_beside(state, *version, *line.front()));
   });
 }
 
@@ -282,6 +289,10 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Roo
   }
   // A node may be back in a moment, with its room.
   if (first.blocked && room.open + first.ranks.shortfall() > whole) return make_way(state, line, shares);
+  // But its stripes need the other nodes too, and those have little left.
+  if (first.blocked && first.ranks.foreseen() > whole && first.ranks.standstill() > full_nodes_grace &&
+      any_nearly_full(roster))
+    return never_fits(first, whole);
   if (first.ranks.standstill() < deadline) return std::nullopt;
   if (!first.blocked) first.ranks.end_standstill();
   if (needed <= room.limit) {

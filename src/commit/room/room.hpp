@@ -24,6 +24,14 @@ inline bool will_commit(const Ledger& ledger, const OpenVersion& version) {
   return version.finished() && ledger.run(version.record.run).open.begin()->second == version.record.txn;
 }
 
+/// Whether it has paused only briefly, and not for the other version of its job, which another thread writes.
+inline bool pauses_beside(const CoordinatorState& state, const OpenVersion& version,
+                          const OpenVersion& other) {
+  return version.ranks.thread() != other.ranks.thread() && !version.finished() && !version.blocked &&
+         version.grew_within(std::min<Millis>(version.options.deadline / 2, 30s), state.now) &&
+         same_job(state.ledger, version.record, other.record);
+}
+
 /// The part of a capacity that writers may fill. The rest absorbs uneven placement, repair and staging.
 constexpr std::uint64_t writable(std::uint64_t capacity) { return capacity - capacity / 12; }
 /// Whether it may be turning shards away for lack of room.

@@ -50,6 +50,7 @@ std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVer
   for (const auto& [name, run] : state.ledger.runs()) {
     const std::uint64_t next = next_footprint(state, run);
     if (next > 0) spared_.merge(needed_to_restart(state, run, capacity));
+    if (versions.is_shut_out(run)) continue;
     std::uint64_t wanted = next * state.settings.versions_ahead;
     for (const auto& [version, txn] : run.open) wanted -= std::min(wanted, versions.all().at(txn).room());
     all += wanted;

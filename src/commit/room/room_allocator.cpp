@@ -47,8 +47,16 @@ RoomAllocator::RoomAllocator(const CoordinatorState& state, OpenVersions& versio
     if (takes_room(*version, state.now) && (leader_ == nullptr || version->room() > leader_->room()))
       leader_ = version;
   }
+  // The members of a job would otherwise take the half that the largest needs after its pause.
+  for (const OpenVersion* pressing_most = leader_; OpenVersion * version : line) {
+    if (leader_ != nullptr && version->room() > leader_->room() && version->room() < room.half() &&
+        pauses_beside(state, *version, *pressing_most))
+      leader_ = version;
+  }
   for (OpenVersion* version : line) {
-    if (leader_ == nullptr || !same_job(ledger_, version->record, leader_->record)) continue;
+    if (leader_ == nullptr || pauses_beside(state, *version, *leader_) ||
+        !same_job(ledger_, version->record, leader_->record))
+      continue;
     if (leader_->blocked && stands_still(*version, state.now)) version->in_turn = leader_->in_turn = true;
   }
   // Those that lead only in turn count too, since they may merely have paused.

@@ -116,6 +116,8 @@ class OpenVersions {
 
   /// By run.
   const std::map<std::string, NextVersion>& expected() const { return expected_; }
+  /// Whether the credential of the run's last job has been revoked or has expired.
+  bool is_shut_out(const Ledger::Run& run) const { return ended_.contains(run.record.holder.credential); }
 
   /// Writes the open record for a party's version.
   TxnId open(const Report& report, const BaseCheck& bases_are_safe);
@@ -154,7 +156,8 @@ class OpenVersions {
   CoordinatorState& state_;
   std::map<TxnId, OpenVersion> versions_;
   std::map<std::string, NextVersion> expected_;
-  Millis passed_{0};  ///< When the deadlines last ran.
+  std::set<std::string> ended_;  ///< The names that only ended credentials have.
+  Millis passed_{0};             ///< When the deadlines last ran.
 };
 
 /// Gives the version a new block of nonces. If there is none left, returns why the version must be aborted.

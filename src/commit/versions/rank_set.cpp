@@ -66,6 +66,8 @@ void RankSet::update(const Report& report, NodeId home) {
     grown_ = clock_;
     end_standstill();
   }
+  foreseen_ += writing.foreseen - std::exchange(rank.foreseen, writing.foreseen);
+  lowest_ = std::min(lowest_, {writing.rank, writing.thread});
   rank.wanted = writing.wanted;
   if (rank.wanted > rank.room) {
     wanting_.insert(writing.rank);

@@ -23,6 +23,7 @@ class RankSet {
     Millis progressed{0};    ///< On the version's clock.
     std::uint64_t room = 0;  ///< Used or granted.
     std::uint64_t wanted = 0;
+    std::uint64_t foreseen = 0;
     bool held = false;
     bool finished = false;
     std::optional<NodeId> keys_at;  ///< The home that holds them.
@@ -93,6 +94,9 @@ class RankSet {
     assessed_ += more;
     surcharge_ += static_cast<std::uint64_t>(std::min(static_cast<double>(more) * part, 0x1p62));
   }
+  /// See Writing. The sum over all ranks, and the lowest rank's.
+  std::uint64_t foreseen() const { return foreseen_; }
+  std::uint64_t thread() const { return lowest_.second; }
   /// Meets wants in rank order while `free` lasts, and returns the ranks that got theirs.
   std::vector<std::uint32_t> grant(std::uint64_t& free);
 
@@ -133,6 +137,8 @@ class RankSet {
   std::uint64_t shortfall_ = 0;
   std::uint64_t assessed_ = 0;
   std::uint64_t surcharge_ = 0;
+  std::uint64_t foreseen_ = 0;
+  std::pair<std::uint32_t, std::uint64_t> lowest_{UINT32_MAX, 0};  ///< A rank and its thread.
   bool excused_ = false;
   Millis standstill_{0};
   Millis moved_{0};

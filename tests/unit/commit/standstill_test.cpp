@@ -22,6 +22,8 @@ class Standstill : public testing::Test, public Rig {
     writer.run = run;
     writer.job = job;
     writer.user = user;
+    writer.caller = caller;
+    writer.writing->thread = thread;
     writer.writing->options.deadline = deadline;
     report(0, writer);
     settle();
@@ -62,6 +64,8 @@ class Standstill : public testing::Test, public Rig {
 
   std::map<PartyId, Report> writers;
   std::string user;  ///< Of those that begin next.
+  CredentialId caller = CredentialId::owner;
+  std::uint64_t thread = 0;
 };
 
 TEST_F(Standstill, AVersionThatHasFilledSomeNodesIsRefused) {
@@ -521,6 +525,55 @@ TEST_F(Standstill, AQuotaForAPatternOrAMistypedPrefixIsRefused) {
     EXPECT_EQ(ask(query::SetQuota{{prefix, GiB}}).status.code, Errc::invalid) << prefix;
   for (const char* prefix : {"ada/", "ada", "ad", "ada-", "ada/new/", "bob/", "odd*/"})
     EXPECT_TRUE(ask(query::SetQuota{{prefix, GiB}}).status.ok()) << prefix;
+}
+
+TEST_F(Standstill, MembersWithTheirOwnThreadsLeaveThePausedLargestItsHalf) {
+  for (thread = 1; thread <= 3; ++thread) {
+    Writing& member =
+        begin(thread, fmt::format("run-{}", thread), "job", thread < 3 ? 1200 * MiB : 600 * MiB);
+    member.options.deadline = 60s;
+    live(200ms);
+    member.wanted = 1200 * MiB;
+    live(5s);
+  }
+  writers.at(1).writing->wanted = 1800 * MiB;
+  live(500ms);
+  EXPECT_GE(verdicts.at(1).allowed, 1800 * MiB);
+  EXPECT_TRUE(open(2) && open(3));
+}
+
+TEST_F(Standstill, AVersionDoesNotWaitForANodeWithWhichItCouldNotFit) {
+  facts[3].disk_failed = true;
+  live(500ms);
+  Writing& writing = begin(1, "large", "a", 2800 * MiB);
+  writing.wanted += 100 * MiB;
+  writing.foreseen = 3 * GiB;
+  fill_three_nodes();
+  live(15s);
+  EXPECT_TRUE(open(1));
+  writing.foreseen = 5 * GiB;
+  live(3s);
+  EXPECT_THAT(ending(1).message, HasSubstr("can never fit"));
+}
+
+TEST_F(Standstill, NoRoomIsKeptForARevokedCredential) {
+  const Grant ada{.id = CredentialId{7}, .name = "ada", .access = Access::write, .prefixes = {""}};
+  Ledger ledger(catalog);
+  ledger.save(ada);
+  store(ledger.take_changes());
+  fail_over();
+  live(2s);
+  commit(1, "earlier", 2000 * MiB);
+  caller = ada.id;
+  commit(2, "small", 200 * MiB);
+  caller = CredentialId::owner;
+  Writing& large = begin(3, "large", "a");
+  large.wanted = writable(4 * GiB) - 2300 * MiB;
+  live(1s);
+  EXPECT_LT(verdicts.at(3).allowed, large.wanted);
+  ask(query::Revoke{ada.id});
+  live(200ms);
+  EXPECT_GE(verdicts.at(3).allowed, large.wanted);
 }
 
 TEST_F(Standstill, WhatTheSmallestNodeCannotTakeIsRefused) {
