@@ -204,7 +204,7 @@ void Coordinator::step() {
     share_room(state_, versions_);
     repair_.advance(versions_);
     advance_removals(state_);
-    apply_rules(state_, drain_.pack_audit());
+    apply_rules(state_, drain_.pack_audit(), stand_ins_);
     readers_.advance();
     sweep_.advance();
     strays_.advance();

@@ -38,10 +38,12 @@ def test_changes_that_the_archive_lacks_are_not_silent_and_their_loss_deletes_no
     persist(cluster, 1, 2, 3)
     with drain_held(cluster):
         for change in (("mark", "r", 1, "pinned"), ("retain", "r", "--keep-last", 9),
-                       ("prune", "r", "--keep-last", 1), ("quota", "r", "--archive", "1GiB"),
+                       ("quota", "r", "--archive", "1GiB"),
                        ("credential", "issue", "ada", "--access", "read", "--all-runs",
                         "--output", cluster.dir / "ada.toml")):
             assert WARNING in cluster.run(*change).err
+        pruned = cluster.run("prune", "r", "--keep-last", 1, "--timeout", "10s", code=UNAVAILABLE)
+        assert "no room is freed" in pruned.err
         cluster.run("persist", "r", 1, "--timeout", "3s", code=UNAVAILABLE)
         cluster.wipe(*NODES)
     cluster.up(code=None)

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from faults.cluster import Cluster, wait_for
 from support import (INVALID, NOT_FOUND, MiB, Start, block, check, content, drain_held, fail, info, job_of,
                      put, put_cold, shard_files, succeed)
@@ -70,6 +71,22 @@ def test_a_kept_base_that_is_purged_holds_back_no_later_versions_bytes(cluster: 
         pack.unlink()
     assert cluster.json("prune", "r", "--keep-last", 1)["pruned"] == [2, 3]
     wait_archived(cluster, 4)
+
+
+@pytest.mark.parametrize("command", ["prune", "retain"])
+def test_versions_that_have_just_lost_their_packs_replace_no_sound_ones(cluster: Cluster,
+                                                                        command: str) -> None:
+    written = {}
+    for version in range(1, 7):
+        before = set(archived_packs(cluster))
+        put_cold(cluster, "r", version, 1000)
+        written[version] = set(archived_packs(cluster)) - before
+    for pack in written[4] | written[5]:
+        pack.unlink()
+    cluster.run(command, "r", "--keep-last", 3)
+    wait_for("the prune", lambda: not info(cluster, "r", 1))
+    for version in 2, 3, 6:
+        check(cluster, "r", version, 1000)
 
 
 def test_a_prune_is_finished_after_every_node_crashed_during_it(cluster: Cluster) -> None:

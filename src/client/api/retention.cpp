@@ -16,9 +16,11 @@ PruneReport Run::prune(const Retention& rule, bool dry_run) const {
     commit::Answer plan = context.ask(query::PlanPrune{name(), rule, from});
     if (!dry_run && !plan.prune.pruned.empty()) {
       const char* outcome = report.pruned.empty() ? "nothing is pruned" : "nothing more is pruned";
-      if (!plan.records.empty() &&
-          !client::confirm_fallback(context, plan.records.front(), plan.reads_from, outcome))
-        continue;
+      bool whole = true;
+      for (std::size_t place = plan.records.size(); place-- > 0;)
+        whole &= client::confirm_fallback(context, plan.records[place],
+                                          place == 0 ? plan.reads_from : commit::reads_nothing, outcome);
+      if (!whole) continue;
       plan.prune =
           context.ask(query::Prune{name(), rule, std::move(plan.prune.pruned), from, plan.next_id}).prune;
     }

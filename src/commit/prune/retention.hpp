@@ -4,6 +4,7 @@
 #include "commit/core/state.hpp"
 #include "commit/drain/pack_audit.hpp"
 #include "commit/protocol/queries.hpp"
+#include "commit/prune/stand_ins.hpp"
 
 namespace cairn::commit {
 
@@ -18,7 +19,8 @@ std::optional<std::string> why_spared(const Ledger& ledger, const Record& record
 /// For a persisted version. It asks nothing more. `expired` is as in the record.
 void prune(CoordinatorState& state, const std::string& run, VersionId version, Millis expired = 0ms);
 
-/// What pruning the run by that rule would do now, and the version that it falls back on.
+/// What pruning the run by that rule would do now. Its records are the version that the run falls back on,
+/// and then others that take the place of the pruned.
 Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query, Millis date);
 /// Reports those of the planned versions that are pruned, now or from before.
 PruneReport prune_planned(CoordinatorState& state, const query::Prune& order, const Actor& by);
@@ -27,6 +29,6 @@ PruneReport prune_planned(CoordinatorState& state, const query::Prune& order, co
 void replace_rule(CoordinatorState& state, const std::string& run, const std::optional<Retention>& keep);
 /// Prunes the runs that have a rule and have changed since the last call, once the audit knows that the
 /// archive still has what each keeps.
-void apply_rules(CoordinatorState& state, PackAudit& audit);
+void apply_rules(CoordinatorState& state, PackAudit& audit, StandIns& stand_ins);
 
 }  // namespace cairn::commit

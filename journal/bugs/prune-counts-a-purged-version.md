@@ -1,0 +1,15 @@
+# A prune counted versions whose packs were gone
+
+**Found by** a tester (a model): `prune-counts-a-purged-version`.
+
+**How it showed.** `--keep-last 3` deleted three sound versions, and left the archive with one.
+
+**Cause.** Only the run's fallback was looked for. The other kept versions counted until a sample came by, which can take hours.
+
+**Fix.** A prune first has the archive checked for the versions in whose favour others go: the last N, and those that replace a step. A loss changes the plan. A rule does the same through `StandIns`.
+
+**Test.** `test_versions_that_have_just_lost_their_packs_replace_no_sound_ones`.
+
+**Cost.** A check of sizes for each such version, so a rule prunes a moment later. An error on one of them holds the prune back.
+
+**Not covered.** Only the oldest 64 are checked for `prune`, and 8 for a rule. The rest are left to the samples.
