@@ -9,3 +9,5 @@
 **Fix.** The deletion of the run counts too.
 
 **Test.** `ALostVersionsPacksGoWithItsRun`.
+
+The simulator's oracle had the old rule too, and failed in 1 seed of 600. It now also accepts a log that has buried the lost version.

@@ -11,6 +11,9 @@ A reader's copy is kept only beside them, the copies in use and the room ahead. 
 
 **Test.** `test_a_reader_takes_neither_a_restart_point_nor_the_room_ahead`, `test_what_a_restart_point_borrows_is_not_evicted_for_the_room_ahead` and `AFinishedRunsRestartPointGoesLastForTheRoomAhead`.
 
+**A new bug.** At first the room ahead counted against a restart point's own copies too. A tester (a model) found that eight hosts then fetched it 4.7 times (`restart-stampedes-beside-another-run`).
+Those copies now come first, also for an idle run that a job is restoring. `test_a_restart_points_copies_come_before_the_room_ahead` shows it.
+
 **Rejected.** Copies only in room that is already free. A buffer in use has none beyond the room ahead, so nothing would ever be staged.
 
-**Cost.** In a buffer with no room beyond that, cold reads are neither kept nor fetched ahead. Where a restart point's lenders and the room ahead do not both fit, the next checkpoint waits for the archive. A record names at most 64 lenders.
+**Cost.** In a buffer with no room beyond that, cold reads of other versions are neither kept nor fetched ahead. Where a restart point's lenders and the room ahead do not both fit, the next checkpoint waits for the archive. A record names at most 64 lenders.

@@ -324,7 +324,6 @@ Usage DiskSet::usage() const {
     sum.capacity_bytes += part.capacity_bytes;
     sum.used_bytes += part.used_bytes;
     sum.pinned_bytes += part.pinned_bytes;
-    sum.claimed_bytes += part.claimed_bytes;
     sum.out_of_space |= part.out_of_space;
     if (!part.out_of_space)
       free_bytes += part.capacity_bytes - std::min(part.capacity_bytes, part.pinned_bytes);
@@ -348,6 +347,12 @@ void DiskSet::keep(const std::set<TxnId>& txns) {
 
 void DiskSet::spare_from_readers(const std::set<TxnId>& txns) {
   for (const auto& disk : disks_) disk->spare_from_readers(txns);
+}
+
+std::uint64_t DiskSet::room_for_readers(TxnId txn) const {
+  std::uint64_t bytes = 0;
+  for (const ShardStore* disk : working()) bytes += disk->room_for_readers(txn);
+  return bytes;
 }
 
 void DiskSet::evict_last(const std::map<TxnId, bool>& txns) {

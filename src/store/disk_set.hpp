@@ -48,6 +48,7 @@ class DiskSet {
   void allow_eviction(TxnId txn, std::uint64_t age);
   void keep(const std::set<TxnId>& txns);
   void spare_from_readers(const std::set<TxnId>& txns);
+  std::uint64_t room_for_readers(TxnId txn) const;
   void evict_last(const std::map<TxnId, bool>& txns);
   void guard_evictions(const EvictionCheck& may_evict);
   void resume_puts();

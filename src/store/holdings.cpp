@@ -210,9 +210,10 @@ std::uint64_t Holdings::pinned_bytes() const {
   return bytes;
 }
 
-std::uint64_t Holdings::claimed_bytes() const {
-  const std::set<TxnId> in_use = staged_in_use();
-  std::uint64_t bytes = 0;
+std::uint64_t Holdings::claimed_against(TxnId read, std::uint64_t room_ahead_bytes) const {
+  const bool restarts = spared_.contains(read);
+  const std::set<TxnId> in_use = restarts ? std::set<TxnId>() : staged_in_use();
+  std::uint64_t bytes = restarts ? 0 : room_ahead_bytes;
   for (const auto& [id, txn] : txns_) {
     const bool stays = kept_.contains(id) || spared_.contains(id);
     if (stays || !txn.age) bytes += txn.shards.charge;

@@ -124,8 +124,8 @@ class Holdings {
   /// All that the files take or are promised, slack included.
   std::uint64_t used_bytes() const { return used_bytes_; }
   std::uint64_t pinned_bytes() const;
-  /// With those that are spared from readers, and the staged copies that are in use.
-  std::uint64_t claimed_bytes() const;
+  /// See ShardStore::room_for_readers.
+  std::uint64_t claimed_against(TxnId read, std::uint64_t room_ahead_bytes) const;
   std::uint64_t slack_bytes() const { return slack_bytes_; }
   /// The used bytes that are about to be released.
   std::uint64_t leaving_bytes() const { return leaving_bytes_; }

@@ -116,8 +116,7 @@ Usage ShardStore::usage() const {
           state.disk_failure,
           state.holdings.txn_usage(),
           state.out_of_space,
-          state.damage_by_txn,
-          state.holdings.claimed_bytes() + state.room_ahead_bytes};
+          state.damage_by_txn};
 }
 
 std::optional<Room> ShardStore::room() const {
@@ -148,6 +147,13 @@ void ShardStore::keep(std::set<TxnId> txns) {
 void ShardStore::spare_from_readers(std::set<TxnId> txns) {
   const Guard guard(impl_->state);
   impl_->state.holdings.spare_from_readers(std::move(txns));
+}
+
+std::uint64_t ShardStore::room_for_readers(TxnId txn) const {
+  State& state = impl_->state;
+  const Guard guard(state);
+  const std::uint64_t claimed = state.holdings.claimed_against(txn, state.room_ahead_bytes);
+  return state.capacity_bytes() - std::min(state.capacity_bytes(), claimed);
 }
 
 void ShardStore::evict_last(const std::map<TxnId, bool>& txns) {

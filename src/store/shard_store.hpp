@@ -46,8 +46,6 @@ struct Usage {
   std::vector<TxnUsage> txns;
   bool out_of_space = false;  ///< The file system refuses shards that the configured capacity has room for.
   std::map<TxnId, std::uint64_t> damage_by_txn;  ///< The part of `damage` that is of single shards.
-  /// What a reader's copy must not take: the pinned and spared bytes, copies in use, and the room to be free.
-  std::uint64_t claimed_bytes = 0;
 };
 
 struct Room {
@@ -121,6 +119,9 @@ class ShardStore {
   void evict_last(const std::map<TxnId, bool>& txns);
   /// Until the next call, a staged copy evicts these only if nothing else can go.
   void spare_from_readers(std::set<TxnId> txns);
+  /// The bytes left for readers' copies of the transaction. They take none that are pinned or spared, and
+  /// unless it is spared itself, neither copies in use nor the room that is to be free.
+  std::uint64_t room_for_readers(TxnId txn) const;
   /// Sets what is asked before each eviction for room. It runs under the store's lock.
   void guard_evictions(EvictionCheck may_evict);
   void resume_puts();

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (FULL, MiB, Start, block, check, content, info, node_statuses, put, put_cold,
-                     set_versions_ahead, start_put, whole_status)
+from support import (FULL, MiB, Start, block, check, content, file_sizes, info, node_statuses, put,
+                     put_cold, set_versions_ahead, start_put, whole_status)
 
 NODES = (0, 1, 2, 3)
 FLAGS = ("--nodes", 4, "--capacity", "128MiB")
@@ -115,6 +115,16 @@ def test_a_reader_takes_neither_a_restart_point_nor_the_room_ahead(cluster: Clus
     with cluster.paused("archive"):
         assert info(cluster, "r", 1)["buffered"]
         put(cluster, "r", 2, 16 * MiB, "--when-full", "refuse")
+
+
+def test_a_restart_points_copies_come_before_the_room_ahead(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, 28 * MiB)
+    save(cluster, "other", 1, MiB)
+    save(cluster, "other", 2, 28 * MiB)
+    wait_for("the nodes to want the room", lambda: not info(cluster, "other", 1)["buffered"])
+    check(cluster, "r", 1, 28 * MiB)
+    wait_for("the copies",
+             lambda: sum(file_sizes(cluster.dir.glob("node-*/shards/*.staged")).values()) > 7 * MiB)
 
 
 def test_another_runs_small_versions_do_not_push_out_a_small_restart_point(cluster: Cluster) -> None:

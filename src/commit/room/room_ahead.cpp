@@ -49,7 +49,9 @@ std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVer
   const std::uint64_t capacity = state.roster.live_capacity();
   for (const auto& [name, run] : state.ledger.runs()) {
     const std::uint64_t next = next_footprint(state, run);
-    if (next > 0) spared_.merge(needed_to_restart(state, run, capacity));
+    const bool restarts =
+        !run.being_read.empty() || state.parties.count(name, run.record.owner, Standing::present) > 0;
+    if (next > 0 || restarts) spared_.merge(needed_to_restart(state, run, capacity));
     if (versions.is_shut_out(run)) continue;
     std::uint64_t wanted = next * state.settings.versions_ahead;
     for (const auto& [version, txn] : run.open) wanted -= std::min(wanted, versions.all().at(txn).room());

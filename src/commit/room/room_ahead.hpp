@@ -10,8 +10,8 @@ class RoomAhead {
  public:
   /// Disk bytes, on each node.
   std::uint64_t free_bytes(const CoordinatorState& state, const OpenVersions& versions);
-  /// As of that call: the restart points of active runs, and the versions that they borrow from. Only a
-  /// writer or `stage` may take their room.
+  /// As of that call: the restart points of active or restarting runs, and the versions that they borrow
+  /// from. Only a writer or `stage` may take their room.
   const std::set<TxnId>& spared() const { return spared_; }
 
  private:

@@ -342,9 +342,8 @@ void Stager::check_due(Instant due) const {
 }
 
 bool Stager::has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes) const {
-  const store::Usage usage = node_.store.usage();
-  return usage.claimed_bytes + keeping_bytes_ + coming_bytes + format::disk_bytes(segment.length) <=
-         usage.capacity_bytes;
+  return keeping_bytes_ + coming_bytes + format::disk_bytes(segment.length) <=
+         node_.store.room_for_readers(segment.id.pack.txn);
 }
 
 bool Stager::can_make_room(const format::SegmentRef& segment) const {
