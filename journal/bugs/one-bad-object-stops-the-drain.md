@@ -7,3 +7,5 @@
   Entries have their own threads, and so have the looks at versions whose last check failed.
 - **Tests.** `test_bad_objects.py`.
 - **Rejected.** The tester suggested recording such a pack as lost. While one of a file system's servers restarts, that would turn sound evicted versions `lost`.
+- **Two more cases,** from a tester (a model) who tried to break this. An evicted pack cannot be uploaded again, so a draining heir held up its whole run (`unreadable-borrowed-pack-fills-the-buffer`). It now gives way after 10 s (`DrainLanes.AnHeirWhoseBorrowedPackDoesNotAnswerIsPassed`).
+  A bad head stopped every entry (`unreadable-head-stops-all-persisting`). The entry of which it is a copy now stands in.

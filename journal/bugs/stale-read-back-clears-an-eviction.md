@@ -7,3 +7,5 @@
   The long life had been for a writer that is refused before the read ends, and is back much later. The nodes now evict what such a writer waited for as soon as the read ends.
 - **Tests.** `Clearances.AReadBackGrowsOldHoweverOftenItIsAskedFor`, `ALongReadBackCountsOnlyForAsLongAsItTook` and `WhatIsReadBackTooLateForAWriterGoesAtOnce`.
 - **Rejected.** Reading again and again until the writer is back would keep the archive busy for hours. Evicting after every read would take restart points whose room another version has already made.
+- **A regression.** At first only the versions on which a put was blocked went at once, so a writer that needed the room of 16 small ones was refused again and again (`refused-writer-loses-several-checkpoints`, by a tester, a model).
+  Those that were read as next in line now go too (`Clearances.SoDoThoseThatWereNextInLine`), which may be more than it needed.

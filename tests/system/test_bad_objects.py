@@ -32,6 +32,14 @@ def test_so_is_one_that_goes_bad_before_its_entry(cluster: Cluster, relay: Relay
     check_alone(cluster, 2, MiB)
 
 
+def test_a_bad_head_stops_no_entry(cluster: Cluster, relay: Relay) -> None:
+    relay.serve(*NODES)
+    save(cluster, 1, MiB)
+    relay.spoil(*cluster.dir.glob("archive/cairn/incarnations/*.head"))
+    save(cluster, 2, MiB)
+    check_alone(cluster, 2, MiB)
+
+
 def test_a_bad_copy_of_a_record_stops_no_entry(cluster: Cluster, relay: Relay) -> None:
     relay.serve(*NODES)
     cluster.run("retain", "r", "--keep-last", 1)

@@ -104,7 +104,7 @@ def test_a_draining_restart_point_shares_the_loss_of_its_base(cluster: Cluster) 
     cluster.set_archive("stream_rate=20kB/s")
     cluster.run("put", "r", 2, block(cluster, "more", content("more", 2, 16 * MiB)), "--base", 1)
     sent = cluster.set_archive("rate=0")["bytes_written"]
-    wait_for("its drain", lambda: cluster.set_archive("rate=0")["bytes_written"] > sent + 20_000)
+    wait_for("its drain", lambda: bool(cluster.set_archive("rate=0")["bytes_written"] > sent + 20_000))
     delete(lent)
     cluster.run("persist", "r", 1, code=1)
     wait_unhealthy(cluster, 2)

@@ -76,7 +76,8 @@ def test_so_is_one_that_lacks_a_dead_node_and_two_disks(start: Start) -> None:
         largest(shard_files(cluster, node)).unlink()
         cluster.start_node(node)
     cluster.wait_status("their return", lambda now: all(
-        now["nodes"][node]["serving"] and f"node {node} is not" not in str(now["problems"]) for node in emptied))
+        now["nodes"][node]["serving"] and f"node {node} is not" not in str(now["problems"])
+        for node in emptied))
     cluster.set_archive("clear=1")
     put(cluster, "r", 2, SIZE)
     cluster.run("persist", "r", 2)

@@ -63,7 +63,8 @@ class Relay:
                     if asked[1] in self.bad_methods and asked[2] in self.bad:
                         status, code = self.bad_answer
                         body = b"<Error><Code>%s</Code></Error>" % code if asked[1] != b"HEAD" else b""
-                        near.sendall(b"HTTP/1.1 %s\r\nContent-Length: %d\r\n\r\n%s" % (status, len(body), body))
+                        head = b"HTTP/1.1 %s\r\nContent-Length: %d\r\n\r\n" % (status, len(body))
+                        near.sendall(head + body)
                         return
                     if asked[1] == b"PUT":
                         self.bad.discard(asked[2])

@@ -177,6 +177,7 @@ void PackAudit::describe(Health& health) const {
     if (!check.spread.fails()) continue;
     const Record& record = state_.ledger.at(txn);
     const Status trouble = check.spread.trouble();
+    health.archive_fails |= check.scope == Scope::borrowed && stands_still(txn);
     if (check.scope == Scope::sample) {
       if (trouble.code == Errc::unavailable && !check.spread.keeps_failing()) continue;
       health.problems.push_back(

@@ -28,6 +28,10 @@ class PackAudit {
   /// Whether the packs that a committed version borrows have been checked, and any loss is in its record.
   /// Call it in every step, once the earlier versions of its lineage are in the archive.
   bool checked_borrowed(const Record& record);
+  /// Whether that check has long been failing.
+  bool stands_still(TxnId txn) const {
+    return running_.contains(txn) && running_.at(txn).spread.stands_still(state_.now);
+  }
   /// The publisher has found a pack of that version lacking, which may be a borrowed one.
   void doubt_borrowed(TxnId txn) { borrowed_checked_.erase(txn); }
   /// The publisher has just found all of it.

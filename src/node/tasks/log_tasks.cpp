@@ -27,6 +27,18 @@ bool is_ours(const archive::LogEntry& entry, const commit::PublishTask& task) {
   return commit::parse_log_payload(entry.payload).founding == task.payload.founding;
 }
 
+// Only an append rewrites a head that cannot be read, so the entry of which it is a copy stands in.
+std::optional<archive::NumberedEntry> expected_head(archive::Archive& archive,
+                                                    const commit::PublishTask& task,
+                                                    const archive::Patience& patience) {
+  auto head =
+      attempt([&] { return archive::read_head(archive, {}, task.incarnation, task.position, patience); });
+  if (head.code() != Errc::unavailable || task.position <= 1) return std::move(head.value());
+  auto entry = attempt([&] { return archive::read_log(archive, task.position - 1, {2s, patience.stop}); });
+  if (!entry.ok() || !entry.value()) raise(head.failure());
+  return archive::NumberedEntry{task.position - 1, std::move(*entry.value())};
+}
+
 /// Throws Refused if the archive has no log. `expected` is the head of the position before the task's.
 archive::NumberedEntry latest_entry(archive::Archive& archive, const archive::Incarnations& listed,
                                     std::optional<archive::NumberedEntry> expected,
@@ -206,8 +218,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   const archive::Patience patience = archive::task_patience(stop);
   // Each request may take a long round trip, so those that do not depend on each other go side by side, if
   // there are threads to be had.
-  auto head =
-      std::async([&] { return archive::read_head(archive, {}, task.incarnation, task.position, patience); });
+  auto head = std::async([&] { return expected_head(archive, task, patience); });
   auto is_free =
       std::async([&] { return task.appends && !archive.get(archive::log_name(task.position), patience); });
   std::future<std::vector<TxnId>> unwhole;

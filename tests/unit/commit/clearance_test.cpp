@@ -306,6 +306,24 @@ TEST_F(Clearances, WhatIsReadBackTooLateForAWriterGoesAtOnce) {
   EXPECT_THAT(rig.ask(query::MayEvict{}).owed, testing::ElementsAre(txn_of(3)));
 }
 
+TEST_F(Clearances, SoDoThoseThatWereNextInLine) {
+  Ledger ledger(rig.catalog);
+  Record other = ledger.at(txn_of(3));
+  other.txn = txn_of(4);
+  other.run = "other";
+  other.order = 4;
+  ledger.save(other);
+  rig.store(ledger.take_changes());
+  rig.fail_over();
+  rig.pass(1s);
+  read.reset();
+  wait_for_room({.when_full = WhenFull::refuse}, 6s, 3);
+  rig.ask(query::MayEvict{.txns = {txn_of(3)}, .soon = {other.txn}});
+  ASSERT_EQ(wait_for_room({.when_full = WhenFull::refuse}, 3s, 3).ending.code, Errc::buffer_full);
+  end_reads();
+  EXPECT_THAT(rig.ask(query::MayEvict{}).owed, testing::ElementsAre(txn_of(3), other.txn));
+}
+
 TEST_F(Clearances, AnOrderThatAwaitsAReadHearsThatTheArchiveHangs) {
   read.reset();
   std::optional<Status> checked;

@@ -28,11 +28,13 @@ class DrainLanes : public testing::Test, public Rig {
     };
   }
 
-  TxnId commit(const std::string& run, std::uint64_t bytes, const std::string& user = "ada") {
+  TxnId commit(const std::string& run, std::uint64_t bytes, const std::string& user = "ada",
+               std::optional<VersionId> base = {}) {
     const PartyId party = verdicts.size() + 1;
     Report writer = finished(writer_of(party, party));
     writer.run = run;
     writer.user = user;
+    writer.writing->options.base = base;
     writer.writing->receipt->totals = {bytes, bytes, bytes};
     report(0, writer);
     settle();
@@ -123,6 +125,27 @@ TEST_F(DrainLanes, AFailoverDoesNotHideAnOutage) {
     pass(1500ms);
     EXPECT_NE(ask(query::Health{}).health.archive_fails, answers);
   }
+}
+
+TEST_F(DrainLanes, AnHeirWhoseBorrowedPackDoesNotAnswerIsPassed) {
+  sweep = [](const SweepTask&) { return TaskResult{}; };
+  watch = [this, usual = watch](NodeId node, const Relay::Effects& effects) {
+    usual(node, effects);
+    for (const auto& [id, task] : effects.started) {
+      const auto* check = std::get_if<CheckTask>(&task);
+      if (check != nullptr && check->scope == CheckTask::Scope::borrowed)
+        relays[node].finished(id, {{Errc::unavailable, "500"}});
+    }
+  };
+  end(commit("run", KiB), {});
+  end(commit("run", KiB, "ada", 1), {});
+  const TxnId whole = commit("run", KiB);
+  end(whole, {});
+  for (const State state : {State::committed, State::persisted}) {
+    pass(6s);
+    EXPECT_EQ(ask(query::ByTxn{whole}).records.at(0).state, state);
+  }
+  EXPECT_TRUE(ask(query::Health{}).health.archive_fails);
 }
 
 TEST_F(DrainLanes, AHundredUnreadableVersionsArePassed) {
