@@ -469,6 +469,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Nodes, disks and the network
 
+- [After a storm, nodes came back to each other's slots](nodes-return-to-each-others-slots.md)
 - [A read called a version lost while two of its nodes were only down](read-forgets-a-silent-holder.md)
 - [A large version was aborted while its repair advanced](repair-counts-as-lateness.md)
 - [One cut link stopped the repair of a third node](cut-link-stops-all-repair.md)

@@ -268,10 +268,14 @@ void MembershipChanges::regroup_nodes() {
   spaces.all_unused = versions_.all().empty() && state_.ledger.unpersisted().empty() &&
                       state_.ledger.at_risk().empty() && !roster.any_impaired();
   const std::set<NodeId> missed = missed_nodes();
+  if (!missed.empty()) spaces.emptier = emptier_nodes(roster);
   const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved,
                         roster.writable_nodes(), spaces, missed);
   if (seen == at_rest_) return;
-  const std::vector<Group> groups = regroup(roster.map(), long_dead, moved, spaces, missed);
+  ClusterRecord cluster = state_.ledger.cluster();
+  const std::vector<Group> groups =
+      regroup(roster.map(), long_dead, moved, spaces, missed, &cluster.lent_slots);
+  if (cluster.lent_slots != state_.ledger.cluster().lent_slots) state_.ledger.save(cluster);
   if (groups == state_.ledger.groups()) {
     at_rest_ = seen;
     return;

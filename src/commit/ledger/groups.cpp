@@ -31,9 +31,10 @@ std::vector<NodeId> interleave(std::vector<NodeId> nodes, const Domains& domains
 
 class Regrouping {
  public:
-  Regrouping(const ClusterMap& map, bool moved)
+  Regrouping(const ClusterMap& map, bool moved, LentSlots& lent)
       : map_(map),
         moved_(moved),
+        lent_(lent),
         active_(active_nodes(map.members)),
         groups_(map.groups),
         load_(map.members.size()) {
@@ -82,7 +83,7 @@ class Regrouping {
   }
 
   // A segment whose two lost shards are rebuilt on two nodes that have one each still survives any failure.
-  void stand_in(Group& group, const std::set<NodeId>& missed) {
+  void stand_in(Group& group, const std::set<NodeId>& missed, const std::set<NodeId>& emptier) {
     for (const bool as_second : {false, true}) {
       std::vector<Slot*> lacking;
       for (Slot& slot : group) {
@@ -105,11 +106,33 @@ class Regrouping {
                            : may_take(group, *slot, node, 1);
         };
         const auto rank = [&](NodeId node) {
-          return std::tuple(map_.avoided(node), map_.slow(node), !may_take(group, *slot, node),
-                            follows_any(group, node, missed), !lists(*slot, node), load_[node]);
+          return std::tuple(as_second && emptier.contains(node), map_.avoided(node), map_.slow(node),
+                            !may_take(group, *slot, node), !lists(*slot, node), load_[node]);
         };
-        if (const auto node = best(fit, rank)) give(*slot, *node);
+        const auto node = best(fit, rank);
+        if (!node) continue;
+        if (as_second) lent_.try_emplace(place_of(group, *slot), slot->front());
+        give(*slot, *node);
       }
+    }
+  }
+
+  // In any other slot, a node would need room for all of its shards again.
+  void return_lent() {
+    for (const auto& [place, owner] : LentSlots(lent_)) {
+      if (place.first >= groups_.size() || place.second >= groups_[place.first].size()) continue;
+      Group& group = groups_[place.first];
+      Slot& slot = group[place.second];
+      const auto is_its_own = [&](const Slot& other) {
+        return holds(owner, other) && !lent_.contains(place_of(group, other));
+      };
+      if (lists(slot, owner) && std::ranges::none_of(group, is_its_own)) {
+        // It may still have a second slot that it had beside this one.
+        const bool fits = slots_of(group, owner) == 1 || may_take(group, slot, owner, 1);
+        if (!fits || !lists(candidates_, owner)) continue;
+        give(slot, owner);
+      }
+      lent_.erase(place);
     }
   }
 
@@ -121,7 +144,10 @@ class Regrouping {
           return (to_former ? lists(slot, node) : is_second_slot(map_, group, slot)) &&
                  may_take(group, slot, node, 1);
         };
-        if (const auto node = best(fit, [&](NodeId other) { return load_[other]; })) give(slot, *node);
+        if (const auto node = best(fit, [&](NodeId other) { return load_[other]; })) {
+          lent_.erase(place_of(group, slot));
+          give(slot, *node);
+        }
       }
     }
   }
@@ -214,9 +240,10 @@ class Regrouping {
   std::vector<Group> run(const std::function<bool(NodeId)>& long_dead, const Spaces& spaces,
                          const std::set<NodeId>& missed) {
     relieve(long_dead, true);
+    return_lent();
     for (Group& group : groups_) part_second_slots(group);
     relieve(long_dead, false);
-    for (Group& group : groups_) stand_in(group, missed);
+    for (Group& group : groups_) stand_in(group, missed, spaces.emptier);
     for (const NodeId node : spaces.cramped) {
       for (Group& group : groups_) {
         const auto slot = std::ranges::find_if(group, std::bind_front(holds, node));
@@ -244,6 +271,9 @@ class Regrouping {
     widen(groups_.size() - 1);
   }
 
+  LentSlots::key_type place_of(const Group& group, const Slot& slot) const {
+    return {&group - groups_.data(), &slot - group.data()};
+  }
   static std::ptrdiff_t slots_of(const Group& group, NodeId node) {
     return std::ranges::count_if(group, std::bind_front(holds, node));
   }
@@ -265,12 +295,6 @@ class Regrouping {
              return holds(node, slot) &&
                     !std::ranges::all_of(slot, [&](NodeId past) { return same_domain(past, node); });
            });
-  }
-  // Whether one of those once had its slot, and so might be given that in place of its own when it returns.
-  static bool follows_any(const Group& group, NodeId node, const std::set<NodeId>& others) {
-    return std::ranges::any_of(group, [&](const Slot& slot) {
-      return holds(node, slot) && std::ranges::find_first_of(slot, others) != slot.end();
-    });
   }
 
   // Looks at the first `holders` of each other slot. Past ones count too, since they may still have shards.
@@ -313,6 +337,7 @@ class Regrouping {
 
   const ClusterMap& map_;
   const bool moved_;
+  LentSlots& lent_;
   const std::vector<NodeId> active_;
   std::map<std::uint32_t, std::ptrdiff_t> domain_sizes_;  ///< In active nodes.
   std::vector<Group> groups_;
@@ -348,8 +373,9 @@ std::vector<Group> first_groups(const Membership& members) {
 }
 
 std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved,
-                           const Spaces& spaces, const std::set<NodeId>& missed) {
-  return Regrouping(map, moved).run(long_dead, spaces, missed);
+                           const Spaces& spaces, const std::set<NodeId>& missed, LentSlots* lent) {
+  LentSlots unkept;
+  return Regrouping(map, moved, lent != nullptr ? *lent : unkept).run(long_dead, spaces, missed);
 }
 
 }  // namespace cairn::commit

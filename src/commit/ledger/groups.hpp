@@ -4,6 +4,7 @@
 #include <set>
 
 #include "commit/protocol/cluster_map.hpp"
+#include "commit/protocol/records.hpp"
 
 namespace cairn::commit {
 
@@ -15,6 +16,7 @@ std::vector<Group> first_groups(const Membership& members);
 struct Spaces {
   std::set<NodeId> cramped;  ///< Avoided nodes that lack room for the shards of their slots.
   std::set<NodeId> unused;   ///< Those in use by writers that neither have nor are owed an unpersisted shard.
+  std::set<NodeId> emptier;  ///< Those that hold far less than most, as with a new disk.
   bool all_unused = false;   ///< No version is open, and the archive has all the others.
 
   bool operator==(const Spaces&) const = default;
@@ -28,7 +30,9 @@ struct Spaces {
 ///
 /// `missed` are dead nodes that an open version has used. Where it could not commit without them, they lose
 /// their slots at once: to spares, or else as second slots to nodes of the group, until a spare comes.
+/// The lists do not show whose a second slot is, so the caller keeps that as `lent`.
 std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved,
-                           const Spaces& spaces = {}, const std::set<NodeId>& missed = {});
+                           const Spaces& spaces = {}, const std::set<NodeId>& missed = {},
+                           LentSlots* lent = nullptr);
 
 }  // namespace cairn::commit

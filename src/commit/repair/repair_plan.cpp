@@ -30,15 +30,27 @@ bool lacks_only_dead_nodes(const NodeSessions& roster, const Holding& holding) {
   return true;
 }
 
+std::vector<NodeId> by_pinned_bytes(const NodeSessions& roster) {
+  std::vector<NodeId> nodes = roster.up_nodes();
+  std::ranges::sort(nodes, {}, [&](NodeId node) { return std::pair(roster.facts(node).pinned_bytes, node); });
+  return nodes;
+}
+
 }  // namespace
 
+std::set<NodeId> emptier_nodes(const NodeSessions& roster) {
+  const std::vector<NodeId> nodes = by_pinned_bytes(roster);
+  std::set<NodeId> emptier;
+  for (const NodeId node : nodes) {
+    if (roster.facts(node).pinned_bytes < roster.facts(nodes[nodes.size() / 2]).pinned_bytes / 2)
+      emptier.insert(node);
+  }
+  return emptier;
+}
+
 std::vector<NodeId> gatherers(const NodeSessions& roster) {
-  std::vector<NodeId> nodes = roster.up_nodes();
-  if (nodes.empty()) return nodes;
-  const auto held = [&](NodeId node) { return roster.facts(node).pinned_bytes; };
-  std::ranges::sort(nodes, {}, [&](NodeId node) { return std::pair(held(node), node); });
-  const std::uint64_t median = held(nodes[nodes.size() / 2]);
-  std::erase_if(nodes, [&](NodeId node) { return held(node) < median / 2; });
+  std::vector<NodeId> nodes = by_pinned_bytes(roster);
+  nodes.erase(nodes.begin(), nodes.begin() + std::ssize(emptier_nodes(roster)));
   for (const Group& group : roster.map().groups) {
     for (const Slot& slot : group) {
       if (slot.size() > 1 && nodes.size() > 1 && is_second_slot(roster.map(), group, slot))

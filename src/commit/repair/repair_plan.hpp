@@ -8,6 +8,8 @@ namespace cairn::commit {
 
 /// The nodes that rebuild shards. One that is empty or stands in for another needs its link to take them.
 std::vector<NodeId> gatherers(const NodeSessions& roster);
+/// The nodes that are up and hold under half as much as most.
+std::set<NodeId> emptier_nodes(const NodeSessions& roster);
 
 class RepairPlan {
  public:

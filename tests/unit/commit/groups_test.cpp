@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
 #include <set>
 
 #include "commit/protocol/stripes.hpp"
@@ -66,6 +67,7 @@ struct Cluster {
   }
 
   ClusterMap map;
+  LentSlots lent;
 };
 
 TEST(Domains, RacksCountWhenThereAreFourOfComparableSize) {
@@ -261,7 +263,7 @@ TEST(Groups, NewRacksGetTheirShareOnceTheBufferIsUnused) {
 void miss(Cluster& cluster, const std::set<NodeId>& missed) {
   ClusterMap& map = cluster.map;
   for (NodeId node = 0; node < map.nodes.size(); ++node) map.nodes[node].up = !missed.contains(node);
-  map.set_groups(regroup(map, [](NodeId) { return false; }, false, {}, missed));
+  map.set_groups(regroup(map, [](NodeId) { return false; }, false, {}, missed, &cluster.lent));
 }
 
 TEST(StandIns, SparesTakeOverAtOnceOnlyWhereTwoDomainsAreMissed) {
@@ -309,6 +311,34 @@ TEST(StandIns, NodesReturnToTheirOwnSlotsThoughTheyOnceStoodInForOthers) {
     miss(cluster, {});
     EXPECT_EQ(cluster.holders(0, 0b111111), (std::vector<NodeId>{0, 1, 2, 3, 4, 5}));
   }
+}
+
+TEST(StandIns, NodesReturnToTheirOwnSlotsAfterAnyStorm) {
+  for (std::uint32_t seed = 0; seed < 2000; ++seed) {
+    std::mt19937 random(seed);
+    const NodeId nodes = 4 + seed % 5;
+    Cluster cluster{Membership(nodes)};
+    ClusterMap& map = cluster.map;
+    std::set<NodeId> missed;
+    for (int step = 0; step < 30; ++step) {
+      const NodeId node = random() % nodes;
+      map.nodes[node].up = random() % 3 > 0;
+      missed.erase(node);
+      if (!map.up(node) && random() % 4 > 0) missed.insert(node);
+      const auto long_dead = [&](NodeId other) { return seed % 2 == 0 && missed.contains(other); };
+      map.set_groups(regroup(map, long_dead, false, {}, missed, &cluster.lent));
+    }
+    miss(cluster, {});
+    for (NodeId node = 0; node < nodes; ++node)
+      ASSERT_EQ(map.groups[0][node].front(), node) << "seed " << seed;
+  }
+}
+
+TEST(StandIns, ANodeThatAwaitsItsOwnShardsTakesASecondSlotLast) {
+  Cluster cluster{Membership(5)};
+  cluster.map.nodes[3].up = cluster.map.nodes[4].up = false;
+  cluster.map.set_groups(regroup(cluster.map, [](NodeId) { return false; }, false, {.emptier = {0}}, {3, 4}));
+  EXPECT_EQ(cluster.loads(), (std::vector{1, 2, 2, 0, 0}));
 }
 
 TEST(StandIns, ASecondSlotStaysInItsRack) {
