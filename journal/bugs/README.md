@@ -233,6 +233,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## The archive, eviction and pruning
 
+- [One pack that hung used up the threads for the whole archive](one-hung-pack-stops-the-whole-archive.md)
 - [A prune counted versions whose packs were gone](prune-counts-a-purged-version.md)
 - [Readers took a restart point's room, and the next checkpoint's](readers-take-a-restarts-room.md)
 - [Deleting the last run removed `data/`](freeing-removes-the-data-folder.md)

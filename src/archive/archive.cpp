@@ -26,6 +26,7 @@ std::optional<Buffer> Archive::get_range(const std::string& name, std::uint64_t 
 
 Patience Archive::telling_failures(const std::string& name, const std::span<const Range>& left,
                                    Patience patience) const {
+  if (patience.on_failed_try) return patience;
   patience.on_failed_try = [this, &name, &left] {
     if (on_failed_read && !left.empty()) on_failed_read(name, left.front().offset);
   };

@@ -130,7 +130,7 @@ class Archive {
   void remove(const std::string& name, const Patience& patience) { remove_all({name}, patience); }
 
   Counters counters;
-  /// Is told of each failed try to read a range. Set it before the first.
+  /// Is told of each failed try to read a range, unless its patience is. Set it before the first.
   std::function<void(const std::string& name, std::uint64_t offset)> on_failed_read;
 
  protected:

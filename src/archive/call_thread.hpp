@@ -10,8 +10,9 @@ namespace cairn::archive {
 /// Serves one try. A step may outlive its caller, so it may use only copies and what `make` gave.
 class CallThread {
  public:
-  /// Throws Unavailable while too many threads have been left behind. `path` is for messages.
-  CallThread(std::string path, Retrier& effort);
+  /// Throws Unavailable while too many threads have been left behind. A `pack` that is to be read is counted
+  /// apart, so that those on a dead server stop no other work.
+  CallThread(std::string root, Retrier& effort, const std::string& pack = {});
   ~CallThread();
   CallThread(const CallThread&) = delete;
   CallThread& operator=(const CallThread&) = delete;
@@ -51,7 +52,7 @@ class CallThread {
   void keep(std::shared_ptr<void> object);
 
   static thread_local Shared* own_;
-  const std::string path_;
+  const std::string root_;
   Retrier& effort_;
   const std::shared_ptr<Shared> shared_;
   std::jthread thread_;

@@ -54,9 +54,10 @@ std::optional<ObjectFile> find_object(const Path& root, const std::string& name)
 
 /// For an operation that takes one step, which is given the root.
 template <class Step>
-auto reading(const Path& root, const Patience& patience, const Step& step) {
+auto reading(const Path& root, const Patience& patience, const Step& step, const std::string& pack = {}) {
   Retrier effort(patience);
-  return effort.persevere([&] { return CallThread(root, effort).read([root, step] { return step(root); }); });
+  return effort.persevere(
+      [&] { return CallThread(root, effort, pack).read([root, step] { return step(root); }); });
 }
 
 template <class Step>
@@ -159,7 +160,7 @@ class DirectoryArchive final : public Archive {
     check_name(name);
     Retrier effort(telling_failures(name, ranges, patience));
     return effort.persevere([&] {
-      CallThread thread(root_, effort);
+      CallThread thread(root_, effort, name);
       auto* const object = thread.make<std::optional<ObjectFile>>();
       if (!thread.read(
               [object, name, root = root_] { return (*object = find_object(root, name)).has_value(); }))
@@ -184,10 +185,11 @@ class DirectoryArchive final : public Archive {
 
   std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
     check_name(name);
-    return reading(root_, patience, [name](const Path& root) {
+    const auto look = [name](const Path& root) {
       const auto object = find_object(root, name);
       return object ? std::optional(object->size) : std::nullopt;
-    });
+    };
+    return reading(root_, patience, look, name.starts_with(packs_prefix) ? name : "");
   }
 
   std::vector<std::string> list(const std::string& prefix, const Patience& patience) override {

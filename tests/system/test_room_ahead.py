@@ -97,10 +97,8 @@ def test_what_a_restart_point_borrows_is_not_evicted_for_the_room_ahead(cluster:
     save(cluster, "r", 1, 28 * MiB)
     save_on_last(cluster, "r", 2, 2 * MiB)
     save_on_last(cluster, "r", 3, 20 * MiB)
-    # Each of these shows another turn of the nodes' search for room.
-    for version in 1, 2, 3:
-        save(cluster, "other", version, 2 * MiB)
-        wait_for("it to go", lambda: sum(entry["buffered"] for entry in cluster.json("ls", "other")) == 1)
+    wait_for("the base that lends nothing to go", lambda: not info(cluster, "r", 2)["buffered"])
+    assert info(cluster, "r", 1)["buffered"]
     with cluster.paused("archive"):
         assert cluster.run("get", "r", 3, "data").out == content("r", 1, 28 * MiB)
 

@@ -29,7 +29,8 @@ ArchiveWatch::ArchiveWatch(Resources& node, OwnArchive& archive, net::Router& ro
 
 void ArchiveWatch::make(const Probe& probe, Millis patience) {
   if (probe.object.empty()) return demand_log_end(*node_.archive, probe.log_end, {patience, node_.stop()});
-  node_.archive->get_range(probe.object, probe.offset, 1, {patience, node_.stop()});
+  // Its failure raises no new doubt, or the nodes would ask each other for ever.
+  node_.archive->get_range(probe.object, probe.offset, 1, {patience, node_.stop(), {}, [] {}});
 }
 
 void ArchiveWatch::follow_reads(archive::Archive& archive) {

@@ -130,6 +130,20 @@ TEST_F(Directory, CallsEndThoughTheFileSystemHangsAndDoNothingLater) {
   EXPECT_EQ(archive->get("b", patient), std::nullopt);
 }
 
+TEST_F(Directory, APackThatHangsHoldsOnlyAFewThreads) {
+  const auto threads = [] { return entries_of("/proc/self/task").size(); };
+  const std::size_t before = threads();
+  const fs::path pipe = root / "data/1/b";
+  ASSERT_EQ(::mkfifo(pipe.c_str(), 0600), 0);
+  for (int read = 0; read < 8; ++read)
+    EXPECT_THROW(archive->get_range("data/1/b", 0, 1, {10ms}), Unavailable);
+  EXPECT_LE(threads(), before + 4);
+  EXPECT_TRUE(archive->get_range("data/1/a", 0, 1, patient));
+  const Descriptor writer = open_file(pipe, O_RDWR);
+  EXPECT_FALSE(archive->get_range("data/1/b", 0, 1, patient));
+  EXPECT_TRUE(eventually([&] { return threads() <= before; }));
+}
+
 TEST_F(Directory, UnfinishedUploadsAreUnlistedAndOldOnesAreSwept) {
   write_file_durably(root / ".Uploads/old", "part");
   write_file_durably(root / ".Uploads/live", "part");
