@@ -69,19 +69,19 @@ def test_a_loss_reaches_an_open_version_through_a_base_that_drains(cluster: Clus
             cluster.run("verify", "r", 2)
             delete(first)
             cluster.run("verify", "r", 1, code=1)
-            wait_for("the loss", lambda: info(cluster, "r", 1)["state"] != "persisted")
+            wait_for("the loss", lambda: bool(info(cluster, "r", 1)["state"] != "persisted"))
             assert "without a base" in fail(commit(job, 3), "aborted")[0]
 
 
 @pytest.mark.parametrize("verified", [1, 4])
-def test_nothing_borrows_known_wrong_bytes_through_a_base_that_drains(cluster: Cluster, verified: int) -> None:
+def test_nothing_borrows_known_damage_through_a_base_that_drains(cluster: Cluster, verified: int) -> None:
     folder = Folder(cluster, evict=True)
     on_restart = ("--base", "restart", "--job", "job")
     with drain_held(cluster):
         cluster.run("save", "r", 4, folder.path, *on_restart)
         damage(largest(folder.first_packs))
         cluster.run("verify", "r", verified, code=1)
-        wait_for("the loss", lambda: info(cluster, "r", 3)["state"] != "persisted")
+        wait_for("the loss", lambda: bool(info(cluster, "r", 3)["state"] != "persisted"))
         heir = cluster.run("put", "r", 5, block(cluster, "more", b"x"), *on_restart, code=None)
         assert heir.code in (ABORTED, REFUSED)
         assert "everything is sent" in cluster.run("save", "r", 6, folder.path, *on_restart).err
@@ -111,8 +111,8 @@ def test_the_first_rank_of_a_save_decides_on_its_base(cluster: Cluster, first_us
     ranks = []
     for rank, usable in enumerate([first_uses_it, not first_uses_it]):
         cluster.run("mark", "r", 4, "fit" if usable else "unfit")
-        ranks.append(cluster.spawn("save", "r", 6, folder.path, "--base", 4, "--job", "job", "--history", "branch",
-                                   "--rank", rank, "--ranks", 2))
+        ranks.append(cluster.spawn("save", "r", 6, folder.path, "--base", 4, "--job", "job",
+                                   "--history", "branch", "--rank", rank, "--ranks", 2))
         wait_for("the version", lambda: bool(info(cluster, "r", 6)))
     for command in ranks:
         command.finish()
