@@ -172,6 +172,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Libraries and languages
 
+- [A failed export to HDF5 crashed the Python program that had called it](failed-export-crashes-its-caller.md)
 - [With the best effort, puts needed memory for their uncompressed bytes](best-effort-waits-uncompressed.md)
 - [`export` left out symbolic links and empty folders](export-drops-links.md)
 - [Open: gfortran gives a box wrong cells from a function that returns a component](fortran-box-from-a-pointer-function.md)

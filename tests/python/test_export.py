@@ -128,6 +128,17 @@ def test_a_failure_leaves_nothing_under_the_name(run: cairn.Run, tmp_path: Path,
     assert status("1", path) == 2 and path.read_text() == "mine"
 
 
+def test_a_program_outlives_a_failed_export(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    save(run, u=noise(MiB))
+    script(run, f"""
+        import resource
+        resource.setrlimit(resource.RLIMIT_FSIZE, ({MiB}, -1))
+        try:
+            cairn.export(run.open(1), {str(tmp_path / f"out.{ending}")!r})
+        except Exception:
+            raise SystemExit(42)""", status=42)
+
+
 def test_zeros_are_stored_and_are_not_missing(run: cairn.Run, tmp_path: Path, ending: str) -> None:
     with run.begin(1) as tx:
         tx.put("still", np.zeros(9))

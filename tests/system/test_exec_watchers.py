@@ -195,7 +195,8 @@ def test_a_call_between_two_files_is_not_going_on(site: Site) -> None:
                                   "notes_before_and_after"])
 def test_a_side_file_is_of_its_checkpoints_step(site: Site, case: str) -> None:
     hold_until_saved(site)
-    site.exec(1, ["--match", "chk", "--end", "chk", "--also", "note"], *CASES, *case.split())
+    ranks = 2 if "each_step" in case else 1
+    site.exec(ranks, ["--match", "chk", "--end", "chk", "--also", "note"], *CASES, *case.split())
     assert site.files(site.fit()[-1]) == {"chk": b"3", "note": b"3"}
 
 

@@ -1,6 +1,8 @@
 """A caller's timeout holds, whatever it waits for and whoever else waits for that."""
 
 import os
+import signal
+import subprocess
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -86,6 +88,21 @@ def test_a_producer_ends_with_its_put(shared: Cluster, run: str, tmp_path: Path,
         shared.spawn("put", run, 1, "--command", producer, flag, "10s").finish(code)
         assert held.read(100) == b"started\n"
         wait_for("the producer's end", lambda: held.read(1) == b"", limit_s=45)
+
+
+@pytest.mark.parametrize("send", [os.kill, os.killpg])
+def test_a_stopped_puts_producer_gets_one_signal(shared: Cluster, run: str,
+                                                 send: Callable[[int, int], None]) -> None:
+    producer = ("k=trap 'trap - TERM; sleep 2; echo cleaned >&2; exit' TERM; "
+                "{ echo started >&2; exec sleep 100 2>&-; } & wait")
+    line = ["env", "--default-signal", str(BIN / "cairn"), "put", run, "1", "--command", producer]
+    with subprocess.Popen(line, env=shared.env, start_new_session=True, stdin=subprocess.DEVNULL,
+                          stderr=subprocess.PIPE, text=True) as put:
+        assert put.stderr and "started\n" in put.stderr
+        children = Path(f"/proc/{put.pid}/task/{put.pid}/children")
+        wait_for("the guard", lambda: len(children.read_text().split()) == 2)
+        send(put.pid, signal.SIGTERM)
+        assert "cleaned" in put.stderr.read()
 
 
 def test_a_failed_put_spares_the_children_that_it_inherited(shared: Cluster, run: str,

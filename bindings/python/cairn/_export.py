@@ -1,5 +1,6 @@
 """Writes a version as HDF5 or Zarr, a few chunks at a time. See docs/guides/analysis.md."""
 
+import io
 import os
 import re
 import signal
@@ -31,19 +32,44 @@ _MOST_GAP_BYTES = 128 << 30
 _EXIT_CODES: dict[type[Exception], int] = {Invalid: 2, NotFound: 3, Unavailable: 6, Refused: 7}
 
 
+class _QuietFile(io.FileIO):
+    """Keeps a failure from HDF5, which could then not close the file, and would crash at the exit."""
+
+    failure: OSError | None = None
+
+    def write(self, data: Any) -> int:
+        rest = whole = memoryview(data).cast("B")
+        try:
+            while rest:
+                rest = rest[super().write(rest):]
+        except OSError as error:
+            self.failure = error.with_traceback(None)
+        return len(whole)
+
+    def truncate(self, size: int | None = None) -> int:
+        try:
+            return super().truncate(size)
+        except OSError as error:
+            self.failure = error
+            return 0
+
+
 class _Hdf5:
     def __init__(self, path: Path, attributes: dict[str, Any]):
         import h5py  # type: ignore[import]
         access = h5py.h5p.create(h5py.h5p.FILE_ACCESS)
         access.set_libver_bounds(h5py.h5f.LIBVER_V18, h5py.h5f.LIBVER_V18)
-        # What these two buffers hold is written by a destructor, which only prints a failure.
+        # What these two buffers hold is written by a destructor, which would only print an interrupt.
         access.set_cache(0, 1, 0, 1.0)
         access.set_sieve_buf_size(0)
-        self._file = h5py.File(h5py.h5f.create(os.fsencode(path), h5py.h5f.ACC_EXCL, fapl=access))
+        self._bytes = _QuietFile(path, "x+")
+        access.set_fileobj_driver(h5py.h5fd.fileobj_driver, self._bytes)
+        self._file = h5py.File(h5py.h5f.create(os.fsencode(path), h5py.h5f.ACC_TRUNC, fapl=access))
         self._file.attrs.update(attributes)
 
     def create(self, name: str, bounds: Box, dtype: np.dtype[Any], tile: tuple[int, ...], fill: Any,
                **attributes: Any) -> Any:
+        self.check()
         chunks = tile if prod(tile) < prod(bounds.count) else None
         dataset = self._file.create_dataset(name, bounds.count, dtype, chunks=chunks, fillvalue=fill)
         dataset.attrs.update(attributes)
@@ -52,8 +78,14 @@ class _Hdf5:
     def group(self, name: str) -> Any:
         return self._file.require_group(name)
 
+    def check(self) -> None:
+        if self._bytes.failure:
+            raise self._bytes.failure
+
     def close(self) -> None:
-        self._file.close()
+        with self._bytes:
+            self._file.close()
+        self.check()
 
 
 def _unpadded(dtype: np.dtype[Any]) -> np.dtype[Any]:
@@ -97,8 +129,10 @@ class _Zarr:
         except (ValueError, TypeError):
             return False
 
-    def close(self) -> None:
+    def check(self) -> None:
         pass
+
+    close = check
 
 
 _Output = _Hdf5 | _Zarr
@@ -162,6 +196,7 @@ def _write_array(output: _Output, path: str, array: Array) -> None:
             ahead = reader.submit(read)
             for box, region in regions:
                 target[box.slices(bounds.start)] = region.values
+            output.check()
 
 
 def _write_blocks(output: _Output, version: Version, prefix: str) -> None:
@@ -183,6 +218,7 @@ def _write_blocks(output: _Output, version: Version, prefix: str) -> None:
         if block.nbytes > _CHUNK_BYTES:
             for box in _tiles([bounds], bounds, tile):
                 target[box.slices()] = block[box.slices()]
+                output.check()
         elif block.nbytes:
             small[block.key] = target
             small_bytes += block.nbytes
@@ -269,6 +305,6 @@ def main(config: str, archive: str, timeout: str, run: str, version: str, path: 
         print(f"cairn: {error}; install it for {sys.executable}", file=sys.stderr)
         return 1
     except (Error, OSError, RuntimeError, TypeError) as error:
-        print(f"cairn: {error}", file=sys.stderr, flush=True)
-        os._exit(_EXIT_CODES.get(type(error), 1))  # HDF5 crashes at exit over a file that it could not close.
+        print(f"cairn: {error}", file=sys.stderr)
+        return _EXIT_CODES.get(type(error), 1)
     return 0

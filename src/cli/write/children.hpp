@@ -5,7 +5,8 @@
 
 namespace cairn::cli {
 
-/// Names the one child that this process has started and not yet waited for, or none with 0.
+/// Names the one child that this process has started and not yet waited for, or none with 0. If a signal
+/// ends this process but not its group, that child is ended too.
 void note_child(pid_t child);
 
 /// Sends SIGTERM to that child and its descendants. For a command that fails while they run. Any other child

@@ -31,12 +31,6 @@ bool is_made_on_reading(const Descriptor& file) {
           system.f_type == CGROUP2_SUPER_MAGIC);
 }
 
-std::pair<Descriptor, Descriptor> make_pipe() {
-  std::array<int, 2> ends{};
-  if (pipe2(ends.data(), O_CLOEXEC) != 0) fail_errno("cannot create a pipe");
-  return {Descriptor(ends[0]), Descriptor(ends[1])};
-}
-
 int bytes_waiting(int pipe) {
   int count = 0;
   ioctl(pipe, FIONREAD, &count);

@@ -110,13 +110,13 @@ def coarsens() -> None:
 
 @case
 def notes_each_step() -> None:
-    step = 0
+    step = 1
     while not os.path.exists("saved.passed"):
         step += 1
         for name in sys.argv[2:]:
-            if name == "note" or step == 3:
+            if WORLD.rank == 0 and (name == "note" or step == 3):
                 Path(name).write_text(str(step))
-        time.sleep(0.7 if step <= 3 else 0.01)
+        time.sleep(3 if step <= 3 else 0.01)  # The idle rank has the watchers wait for longer.
 
 
 @case
