@@ -50,7 +50,7 @@ def test_a_put_leaves_a_saved_folder_restorable(shared: Cluster, run: str, tmp_p
 
 @pytest.mark.parametrize("files", [{}, {"input": 1}])
 def test_a_put_replaces_no_folder_that_holds_anything(shared: Cluster, run: str, tmp_path: Path,
-                                                      files: dict[str, int]) -> None:
+                                                      files: dict[str, bytes | int]) -> None:
     (tmp_path / "tree/plots/2d").mkdir(parents=True)
     cairn(shared, "save", run, 1, write(tmp_path / "tree", files))
     shared.run("put", run, 2, block(shared, "notes/a", b"1"), block(shared, "plots/2d", b"2"), "--base", 1)
