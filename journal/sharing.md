@@ -92,3 +92,8 @@ These are medians, on one busy 32-core machine:
 |---|---|---|---|---|
 | 20 MiB every 5 s | 0.09 s | 0.10 s | 2.1 s | 2.7 s |
 | 2 MiB every 2 s, begun in a full buffer | 0.02 s | 0.03 s | 0.2 s | 0.3 s |
+
+## Room for a newcomer (open)
+
+`first-small-version-waits-for-the-drain` would pass if a version that must wait for the drain anyway stopped an eighth short of the limit. That was not built.
+It keeps nothing in a buffer that two versions just fill, which is the usual case. Only a standing reserve would, at the cost of every lone run.

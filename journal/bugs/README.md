@@ -440,6 +440,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Room
 
+- [A reader filled another user's quota](reader-fills-anothers-quota.md)
 - [Room was kept for a revoked credential](revoked-user-keeps-its-room.md)
 - [A quota for `ada/*` limited nothing](quota-pattern-limits-nothing.md)
 - [A dead node put a version over its quota](dead-node-puts-a-version-over-its-quota.md)

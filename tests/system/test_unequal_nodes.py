@@ -70,7 +70,8 @@ def test_a_put_that_can_never_fit_does_not_wait_for_a_node(start: Start) -> None
     cluster.wait_status("the loss", lambda now: now["room"] and 0 < now["room"]["limit_bytes"] < 24 * MiB)
     state = cluster.dir / "state"
     state.write_bytes(os.urandom(30 * MiB))
-    cluster.run("put", "r", 1, f"state={state}", "--timeout", "100s", code=FULL)
+    refused = cluster.run("put", "r", 1, f"state={state}", "--timeout", "100s", code=FULL)
+    assert "can never fit" in refused.err
 
 
 def stop_a_large_node(cluster: Cluster) -> int:

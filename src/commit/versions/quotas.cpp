@@ -16,8 +16,17 @@ std::string name_quota(std::string_view tier, std::uint64_t bytes, const std::st
   return fmt::format("the {} quota of {} for prefix {}", tier, format_size(bytes), quote(prefix));
 }
 
+// The owner cannot free what others read. But it may be the reader itself, so there is a bound.
+std::uint64_t kept_for_readers(const Ledger& ledger, const Quota& quota) {
+  std::uint64_t bytes = 0;
+  for (const auto& [run, kept] : ledger.kept_for_readers())
+    bytes += covers(quota.prefix, run) && ledger.run(run).rule.keep ? kept : 0;
+  return std::min(bytes, quota.archive_bytes.value());
+}
+
 std::uint64_t archive_left(const Ledger& ledger, const Quota& quota, std::uint64_t freed = 0) {
   if (!quota.archive_bytes) return UINT64_MAX;
+  freed += kept_for_readers(ledger, quota);
   const std::uint64_t used = committed_usage(ledger, quota).archive_bytes;
   return *quota.archive_bytes - std::min(*quota.archive_bytes, used - std::min(used, freed));
 }

@@ -68,6 +68,25 @@ TEST_F(KeepEvery, APruneNamesWhatItsPlanStillKept) {
   EXPECT_THAT(report.spared, ElementsAre(testing::Key(2)));
 }
 
+TEST_F(KeepEvery, WhatStaysOnlyForAReaderCountsAgainstNoQuota) {
+  load({}, {1, 2, 3});
+  pass(1s);
+  ask(query::SetQuota{{"run", {}, 3 * sample_record().totals.stored_bytes}});
+  ask(query::Reading{"run", txn_of(1), 1});
+  ask(query::Reading{"run", txn_of(3), 2});
+  const auto begins = [&](PartyId party) {
+    Report writer = writer_of(party, 4);
+    writer.writing->options.history = History::trust;
+    report(0, writer);
+    settle();
+    return verdicts.at(party).ending.code;
+  };
+  EXPECT_EQ(begins(1), Errc::buffer_full);
+  ask(query::SetRule{"run", {Retention{2}, 1}});
+  EXPECT_THAT(kept(), ElementsAre(1, 2, 3));
+  EXPECT_EQ(begins(2), Status{}.code);
+}
+
 /// The run has gone back from step 100 to 60.
 class AfterAFork : public KeepEvery {
  protected:
