@@ -31,7 +31,7 @@ BUGS = {
               "--faults 4 --kinds wipe", "acknowledged_is_read_at_the_end"),
     "prune": Bug("a sweep forgets what kept versions borrow",
                  [("commit/prune/sweep_plan.cpp",
-                   "task.kept = patch_of(", "if (false) task.kept = patch_of(")],
+                   "Patch patch = patch_of(ledger, record);", "Patch patch;")],
                  "--faults 8 --kinds kill wipe", "absence_is_true"),
     "sweep": Bug("a sweep leaves rank 1's packs, and nothing searches for strays",
                  [("node/tasks/sweep.cpp", "task.portion.covers(pack)",
