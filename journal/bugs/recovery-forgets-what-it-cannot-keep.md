@@ -9,6 +9,8 @@
 **Fix.** The commit is noted in the run's log, which `outcome` reads and which outlasts the next recovery. The report names each deletion that it undoes.
 The tester suggested records in the state `lost`. We did not make those: a lost version's packs are deleted, and after a recovery from a damaged log they may be what a kept version borrows.
 
-**Left.** A commit that the archive had not yet heard of still has no trace. The undone deletion's rule must be set again.
+The next tester (a model) found the first answer too sure: it said "had committed" of every attempt at that ID, and still denied the commits behind the 32 that the archive hears of. It now says that the records up to that version are lost.
+
+**Left.** The note is lost if all folders are lost again within seconds. A commit that the archive had not yet heard of still has no trace. The undone deletion's rule must be set again.
 
 **Test.** `tests/system/test_recovery_notes.py`.

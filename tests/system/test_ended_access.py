@@ -113,7 +113,7 @@ def test_old_disks_and_a_still_older_archive_vouch_for_no_credential(cluster: Cl
         copy_tree(tmp_path / "archive", tmp_path / "backup")
     cluster.run("retain", "r", "--keep-last", 5)
     for version in (2, 3):
-        put(cluster, "r", version, KiB)
+        put(cluster, "r", version, KiB, "--job", "old")
         cluster.run("persist", "r", version)
     old = [cluster.snapshot(node) for node in NODES]
     cluster.run("credential", "revoke", "ada")
@@ -125,6 +125,7 @@ def test_old_disks_and_a_still_older_archive_vouch_for_no_credential(cluster: Cl
     told = cluster.run("recover", "--older-archive", "--timeout", "3min").err
     assert '"ada"' in told and "pins may be missing" in told
     assert listed(cluster) == {"ada": "waiting"}
+    assert "new job token" in put(cluster, "r", 4, KiB, "--job", "old", code=REFUSED).err
     cluster.run("get", "r", 1, "data", *ada, "--timeout", "1s", code=UNAVAILABLE)
     cluster.run("credential", "confirm")
     cluster.run("get", "r", 1, "data", *ada)

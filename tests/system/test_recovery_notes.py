@@ -11,15 +11,16 @@ NODES = range(5)
 def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start) -> None:
     cluster = start("--nodes", len(NODES), "--capacity", "256MiB")
     cluster.set_archive("rate=30000")
-    put(cluster, "r", 1, 16 * MiB, "--job", "the-writer")
+    put(cluster, "r", 5, 16 * MiB, "--job", "the-writer")
     wait_for("the archive to hear of it", lambda: any(
         b"the-writer" in file.read_bytes() for file in cluster.dir.glob("archive/**/*.bulletin")))
     cluster.wipe(*NODES)
     cluster.set_archive("rate=0")
     cluster.up(code=None)
-    assert "version 1 of" in cluster.run("recover", "--yes").err
-    assert "had committed" in cluster.run("outcome", "r", 1, "--job", "the-writer", code=1).err
-    cluster.run("outcome", "r", 2, "--job", "the-writer", code=NOT_FOUND)
+    assert "version 5 of" in cluster.run("recover", "--yes").err
+    for version in (4, 5):
+        assert "up to version 5" in cluster.run("outcome", "r", version, "--job", "the-writer", code=1).err
+    cluster.run("outcome", "r", 6, "--job", "the-writer", code=NOT_FOUND)
     put(cluster, "r", 1, KiB, "--job", "another")
     cluster.run("outcome", "r", 1, "--job", "another")
 

@@ -85,11 +85,12 @@ std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& n
   return deeds;
 }
 
-bool is_noted_as_lost(const Ledger::Run& run, VersionId version, const std::string& job) {
-  return std::ranges::any_of(run.deeds, [&](const auto& numbered) {
-    const Deed& deed = numbered.second;
-    return deed.action == lost_action && deed.version == version && deed.by.job == job;
-  });
+std::set<VersionId> noted_as_lost(const Ledger::Run& run, const std::string& job) {
+  std::set<VersionId> lost;
+  for (const auto& [number, deed] : run.deeds) {
+    if (deed.action == lost_action && deed.version && deed.by.job == job) lost.insert(*deed.version);
+  }
+  return lost;
 }
 
 }  // namespace cairn::commit

@@ -21,6 +21,6 @@ std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& r
 
 /// For a commit of which a recovery has only heard.
 constexpr std::string_view lost_action = "lost";
-bool is_noted_as_lost(const Ledger::Run& run, VersionId version, const std::string& job);
+std::set<VersionId> noted_as_lost(const Ledger::Run& run, const std::string& job);
 
 }  // namespace cairn::commit
