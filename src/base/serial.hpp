@@ -92,6 +92,13 @@ class Reader {
   std::string_view rest_;
 };
 
+/// A class that holds its own encoding.
+template <class T>
+concept KeptEncoded = requires(T value, Reader in) {
+  value.encoded();
+  value.decode(in);
+};
+
 template <class T>
 void put(std::string& out, const T& value) {
   if constexpr (std::is_same_v<T, std::int64_t>) {
@@ -119,6 +126,8 @@ void put(std::string& out, const T& value) {
   } else if constexpr (is<T, std::variant>) {
     put_varint(out, value.index());
     std::visit([&](const auto& held) { put(out, held); }, value);
+  } else if constexpr (KeptEncoded<T>) {
+    out += value.encoded();
   } else {
     // Most lengths take one byte.
     const std::size_t start = out.size();
@@ -178,6 +187,8 @@ void get(Reader& in, T& value) {
     [&]<std::size_t... I>(std::index_sequence<I...>) {
       ((index == I ? get(in, value.template emplace<I>()) : void()), ...);
     }(std::make_index_sequence<std::variant_size_v<T>>());
+  } else if constexpr (KeptEncoded<T>) {
+    value.decode(in);
   } else {
     Reader fields(in.take(in.varint()));
     for_each_field(value, [&](auto& field) {

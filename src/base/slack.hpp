@@ -6,11 +6,14 @@
 
 namespace cairn {
 
+/// A simulator raises this before it starts, to give a few nodes the timers of many.
+inline std::size_t least_silence_factor = 1;
+
 /// How long a silence may last among so many nodes, if it may last `limit` in a small cluster. Among hundreds
 /// some host is always late, and each false alarm moves so many ranks that it causes the next.
 /// See journal/many-nodes.md.
-constexpr Millis silence_among(std::size_t nodes, Millis limit) {
-  return limit * static_cast<int>(std::clamp<std::size_t>(nodes / 64, 1, 4));
+inline Millis silence_among(std::size_t nodes, Millis limit) {
+  return limit * static_cast<int>(std::clamp<std::size_t>(nodes / 64, least_silence_factor, 4));
 }
 
 }  // namespace cairn

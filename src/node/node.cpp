@@ -208,6 +208,7 @@ class Node {
     for (const std::filesystem::path& folder : node_.store.out_of_space())
       found.push_back(fmt::format("is out of space or over its quota in {}", folder.string()));
     if (stalls_.stalled()) found.emplace_back(StallWatch::problem);
+    if (relay_.unreachable()) found.emplace_back(ReachWatch::problem);
     for (const std::string& trouble : {housekeeper_.trouble(), registry_.trouble()}) {
       if (!trouble.empty()) found.push_back("cannot keep what a recovery needs: " + trouble);
     }

@@ -6,14 +6,17 @@
 #include <mutex>
 #include <thread>
 
+#include "base/slack.hpp"
+
 namespace cairn::sim {
 namespace {
 
 constexpr const char* usage =
-    R"(usage: {} [--first SEED] [--seeds COUNT] [--threads COUNT] [--trace] [--twice] [--stop]
+    R"(usage: {} [--first SEED] [--seeds COUNT] [--threads COUNT] [--trace] [--twice] [--stop] [--slow]
   --trace  prints what happens in each seed
   --twice  runs each seed again, and fails unless both runs are the same
   --stop   begins no seed after one has failed
+  --slow   has the timers of the largest cluster
 )";
 
 struct Options {
@@ -23,14 +26,17 @@ struct Options {
   bool trace = false;
   bool twice = false;
   bool stop = false;
+  bool slow = false;
 };
 
 std::optional<Options> parse(const std::vector<std::string_view>& words) {
   Options options;
   const std::map<std::string_view, std::uint64_t*> numbers{
       {"--first", &options.first}, {"--seeds", &options.seeds}, {"--threads", &options.threads}};
-  const std::map<std::string_view, bool*> flags{
-      {"--trace", &options.trace}, {"--twice", &options.twice}, {"--stop", &options.stop}};
+  const std::map<std::string_view, bool*> flags{{"--trace", &options.trace},
+                                                {"--twice", &options.twice},
+                                                {"--stop", &options.stop},
+                                                {"--slow", &options.slow}};
   for (auto word = words.begin(); word != words.end(); ++word) {
     if (flags.contains(*word)) {
       *flags.at(*word) = true;
@@ -102,6 +108,7 @@ class Campaign {
 int run_campaign(int argc, char** argv, SeedRunner run_seed) {
   const auto options = parse({argv + 1, argv + argc});
   if (!options) return fmt::print(stderr, usage, argv[0]), 2;
+  if (options->slow) least_silence_factor = 4;
   std::signal(SIGABRT, say_last_words);
   return Campaign(*options, run_seed).run() ? 0 : 1;
 }

@@ -34,8 +34,7 @@ std::set<TxnId> giving_way(const Ledger& ledger, const std::set<TxnId>& unreadab
     const Record& record = ledger.at(txn);
     if (!unreadable.contains(txn) && !(record.base && txns.contains(record.base->txn))) continue;
     txns.insert(txn);
-    bytes += bare_place_bytes;
-    for (const auto& [name, value] : record.attributes) bytes += name.size() + value.size();
+    bytes += bare_place_bytes + record.attributes.encoded().size();
     if (bytes >= most_place_bytes) break;
   }
   return txns;

@@ -29,7 +29,7 @@ VersionInfo describe(const Record& record) {
           .ranks = record.ranks,
           .job = record.job,
           .attempt = record.attempt,
-          .attributes = record.attributes,
+          .attributes = record.attributes.unpack(),
           .reason = has_loss ? explain(*record.loss) : record.ending.message,
           .step = record.step,
           .time = record.time,

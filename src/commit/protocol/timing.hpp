@@ -33,7 +33,7 @@ constexpr Millis return_grace = 1s;     ///< For a writer that left one home to 
 constexpr Millis exit_grace = 500ms;    ///< For news that a run's owner has just exited.
 /// How long a party has to come back once the coordinator has lost its home. However short the lease, that
 /// home first has to notice, and to send it away.
-constexpr Millis time_to_return(std::size_t nodes, Millis lease) {
+inline Millis time_to_return(std::size_t nodes, Millis lease) {
   return std::max(lease, silence_among(nodes, out_of_touch + return_grace));
 }
 

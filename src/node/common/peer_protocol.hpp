@@ -47,8 +47,9 @@ struct BuiltRange {
   std::uint64_t entries = 0;               ///< Of the writers'.
   std::vector<format::FrameRef> borrowed;  ///< Lists of the segments that inherited entries refer to.
   std::vector<format::ArrayPart> arrays;
-  format::SlotTable slots;                ///< Of the segments that the range lists.
-  std::map<TxnId, std::uint64_t> reused;  ///< The lengths of those that writers borrow, by lender.
+  format::SlotTable slots;                     ///< Of the segments that the range lists.
+  std::map<TxnId, std::uint64_t> reused;       ///< The lengths of those that writers borrow, by lender.
+  std::optional<format::FrameRef> array_list;  ///< In place of `arrays`, if they would crowd a message.
 };
 
 /// Builds and stores the index pages for one range of keys.

@@ -50,6 +50,11 @@ Top join_ranges(const commit::BuildTask& task, const std::vector<BuiltRange>& pa
     std::ranges::copy(part.links, std::back_inserter(all.links));
     std::ranges::copy(part.borrowed, std::back_inserter(all.borrowed));
     std::ranges::copy(part.arrays, std::back_inserter(all.arrays));
+    if (part.array_list) {
+      const format::IndexReader list = client::open_index(reader, *part.array_list, nullptr);
+      for (const auto arrays = list.scan({}, {}); arrays->next();)
+        all.arrays.push_back(serial::decode<format::ArrayPart>(arrays->value()));
+    }
     all.slots.add(part.slots);
     all.totals += part.totals;
     all.entries += part.entries;

@@ -69,6 +69,13 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
   }
   built.entries = entries.written_entries();
   built.arrays = trees.finish();
+  if (serial::encode(built.arrays).size() > limits::message_head_bytes / 4) {
+    format::IndexBuilder list(scratch.sink(), scratch.batch_sink());
+    std::size_t number = 0;
+    for (const format::ArrayPart& part : std::exchange(built.arrays, {}))
+      list.add(fmt::format("{:08x}", number++), serial::encode(part));
+    built.array_list = format::join_index(list.finish(), scratch.sink());
+  }
   inheritance.finish();
   scratch.finish_scratch(built);
   return built;

@@ -22,7 +22,7 @@ void add_unpersisted(Rig& rig, std::uint64_t count, const Attributes& attributes
     Record record{make_txn(1, mix(version)), "run", version, "job", 0, 1, State::committed,
                   ledger.next_order()};
     record.root = {{{{record.txn}}, 100, Rig::everywhere}, 0, 100};
-    record.attributes = attributes;
+    record.attributes = PackedAttributes(attributes);
     record.revision = 1;
     ledger.save(record);
   }
@@ -147,9 +147,27 @@ TEST(Counts, APageOfTheLargestRecordsFitsInAMessage) {
                 std::string(limits::job_token_bytes, 'j')};
   record.ending = {Errc::lost, std::string(limits::reason_bytes + 2 * limits::run_name_bytes, 'x')};
   // The shortest names make the most of the limit on attributes.
+  Attributes attributes;
   for (std::size_t name = 0; name < limits::attribute_bytes / 2; ++name)
-    record.attributes[{static_cast<char>(name >> 8), static_cast<char>(name)}];
+    attributes[{static_cast<char>(name >> 8), static_cast<char>(name)}];
+  record.attributes = PackedAttributes(attributes);
   EXPECT_LT((page_size + 1) * serial::encode(record).size(), limits::message_head_bytes);
+}
+
+TEST(Counts, ARecordKeepsItsAttributesInTheBytesThatTheirMapIsStoredIn) {
+  Attributes attributes;
+  for (int name = 0; name < 200; ++name) {
+    const std::string stored = serial::encode(attributes);
+    const auto record =
+        serial::decode<Record>(serial::encode(Record{.attributes = PackedAttributes(attributes)}));
+    ASSERT_EQ(record.attributes.encoded(), stored);
+    ASSERT_EQ(serial::encode(record.attributes), stored);
+    ASSERT_EQ(record.attributes.unpack(), attributes);
+    const std::string cut = stored.substr(0, stored.size() - 1);
+    ASSERT_EQ(attempt([&] { return serial::decode<PackedAttributes>(cut); }).code(), Errc::corrupt);
+    attributes[std::to_string(name)] = std::string(name % 3, 'x');
+  }
+  EXPECT_EQ(PackedAttributes(), PackedAttributes(Attributes{}));
 }
 
 TEST(Counts, AnUnfinishedPassOfTheLogGoesOnWhereItStopped) {

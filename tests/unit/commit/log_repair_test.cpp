@@ -76,7 +76,8 @@ class PurgedLog : public testing::Test {
 TEST_F(PurgedLog, ACopyCountsOnlyOnceItIsWholeAndIsMadeOnce) {
   std::vector<Record> records;
   for (VersionId version = 1; version <= 200; ++version)
-    records.emplace_back(persisted(version)).attributes = {{"note", std::string(4000, 'x')}};
+    records.emplace_back(persisted(version)).attributes =
+        PackedAttributes(Attributes{{"note", std::string(4000, 'x')}});
   add(records);
   log.clear();
   last_writable = end + 2;

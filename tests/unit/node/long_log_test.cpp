@@ -16,7 +16,8 @@ TEST(LongLog, IsPassedInResultsThatFitInAMessage) {
   archive::initialise_log(*archive, {});
   commit::Record record{make_txn(1, mix(1)), "run", 0, "job", 0, 1, State::persisted};
   record.root = {{{{record.txn}}, 100, {0, 0b111}}, 0, 100};
-  record.attributes["a"].resize(limits::attribute_bytes - 1);
+  record.attributes =
+      commit::PackedAttributes(Attributes{{"a", std::string(limits::attribute_bytes - 1, 0)}});
   for (std::uint64_t position = 1; position <= entries; ++position) {
     commit::LogPayload payload{.founding = 7};
     for (; payload.records.size() < records_each; ++record.version) payload.records.push_back(record);

@@ -14,7 +14,8 @@ class Testimonies : public testing::Test {
   Testimonies() {
     for (std::size_t version = 1; version <= count; ++version) {
       commit::Record record{make_txn(1, mix(version)), "run", version};
-      record.attributes["a"].resize(limits::attribute_bytes - 1);
+      record.attributes =
+          commit::PackedAttributes(Attributes{{"a", std::string(limits::attribute_bytes - 1, 0)}});
       known[0][record.txn] = {1, record};
       if (version <= 10) known[1][record.txn] = {version == 1 ? 2U : 1U, record};
     }
