@@ -164,3 +164,13 @@ def test_history_through_versions_on_a_base(run: cairn.Run) -> None:
     assert [one.value for one in samples] == [2 ** 62 + 1, 2 ** 62 + 1, None]
     assert [one.value for one in run.history(name, [3], 1, 2)] == [4, None]
     assert [info.name for info in run.open(2).arrays()] == ["\udcffid"]
+
+
+def test_the_most_arrays_commit_beside_many_blocks(run: cairn.Run) -> None:
+    """The blocks push the arrays into one range of the index."""
+    with run.begin(1) as tx:
+        for number in range(65536):
+            tx.put_box(f"patch/{number}/density", [2 ** 40 + 16 * number] * 8, np.ones((1,) * 8))
+        for first in range(0, 1_200_000, 10_000):
+            tx.put_many({f"particles/{number}": b"x" for number in range(first, first + 10_000)})
+    assert len(run.open(1).arrays()) == 65536

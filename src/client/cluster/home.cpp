@@ -148,6 +148,7 @@ void Home::send(Party& party) {
   if (party.standing.home_has_keys) notice.spare_keys();
   home_.channel->notify(net::pack(notice));
   party.sent = Clock::now();
+  party.answered_in.reset();
   if (!unanswered_ && !party.report.gone) unanswered_ = 0ms;
   tick_within(tick_period);
 }
@@ -179,6 +180,7 @@ void Home::hear(std::uint64_t number, const net::Incoming& message) {
   }
   if (const auto found = parties_.find(notice.party); found != parties_.end()) {
     Party& party = found->second;
+    if (!party.answered_in) party.answered_in = std::chrono::floor<Millis>(Clock::now() - party.sent);
     party.changed |= std::exchange(party.standing.home_has_keys, notice.has_keys) && !notice.has_keys;
     if (notice.verdict && take_verdict(party.report, party.standing, *notice.verdict) &&
         party.standing.decided() && party.decided) {
@@ -293,6 +295,7 @@ void Home::tick(Instant due) {
   if (until_try_ < 0ms && (unanswered_ > patience() || !home_in_touch_)) try_another();
   // One writer's beats show whether the home lives. Further ones that only wait need just keep their leases.
   bool watched = false;
+  bool first = true;
   Millis rest = lease_;
   for (auto& [id, party] : parties_) {
     if (party.standing.decided()) continue;
@@ -301,8 +304,13 @@ void Home::tick(Instant due) {
         writing ? !std::exchange(watched, true) || !writing->finished() || !party.standing.home_has_keys
                 : !party.standing.verdict;
     const Millis wanted = busy ? std::max(slowest_answer_, writing ? beat_of(*writing) : 0ms) : lease_;
-    const Millis beat =
+    Millis beat =
         std::clamp(wanted, commit::timing::writer_beat, std::max(commit::timing::writer_beat, lease_ / 5));
+    // Any beat renews all of a process's leases, so the others give way to a home that is behind.
+    if (!std::exchange(first, false) && writing) {
+      const Millis longest = writing->finished() ? lease_ : std::min(lease_, writing->options.deadline / 16);
+      beat = std::max(beat, std::min(16 * party.answered_in.value_or(lease_), longest));
+    }
     if (now - party.sent >= beat - tick_period / 2) send(party);
     rest = std::min(rest, until(party.sent + beat));
   }

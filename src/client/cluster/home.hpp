@@ -71,6 +71,7 @@ class Home {
     Standing standing;
     bool changed = false;
     Instant sent;
+    std::optional<Millis> answered_in;  ///< Empty while that report has no answer.
   };
 
   /// A channel to a node that is, was or may become the home.

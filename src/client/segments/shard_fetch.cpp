@@ -225,16 +225,21 @@ bool ShardFetch::ask_stand_ins(Millis only_if_within) {
   const bool optional = only_if_within > 0ms;
   const Span span = lacking();
   std::ptrdiff_t needed = range_.segment.placement.data_shards();
+  std::ptrdiff_t overdue = 0;
   std::vector<Shard*> spare;
   for (Shard& shard : shards_) {
     if (shard.out() || shard.late() || !shard.stand_in.failure.ok()) continue;
     if (shard.asked.covers(span) || shard.stand_in.asked.covers(span)) {
       --needed;
+      overdue +=
+          !optional && shard.stand_in.under_way() && Clock::now() - shard.raced > 2 * patience() ? 1 : 0;
     } else if (!optional || links_.prompt(holder_of(shard))) {
       spare.push_back(&shard);
     }
   }
   if (needed > std::ssize(spare)) return false;
+  // A stand-in's disk may hang too.
+  needed = std::min(needed + overdue, std::ssize(spare));
   if (needed <= 0) return true;
   if (optional) {
     std::ranges::sort(spare, {}, [](const Shard* shard) { return std::pair(shard->declined, shard); });
@@ -250,6 +255,7 @@ bool ShardFetch::ask_stand_ins(Millis only_if_within) {
     if (!scout_took_) needed = 1;
   }
   for (Shard* shard : std::span(spare).first(needed)) {
+    shard->raced = Clock::now();
     shard->stand_in =
         send(shard - shards_.data(), shard->wanted.with(span), shard->holder, {}, only_if_within);
   }

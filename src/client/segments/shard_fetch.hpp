@@ -74,6 +74,7 @@ class ShardFetch {
     bool avoided = false;  ///< Its node is thought to be down or slow, so it is a last resort.
     bool ever_asked = false;
     Request stand_in;       ///< For the span that rebuilds late shards, which it races.
+    Instant raced;          ///< When that was asked for.
     Instant declined;       ///< When its node last had no time for that.
     bool left_out = false;  ///< Of the set that is being tried.
 

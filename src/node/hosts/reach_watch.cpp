@@ -13,6 +13,8 @@ using namespace protocol;
 
 constexpr Millis look_period = 2s;
 constexpr Millis echo_wait = 2s;
+// If a small call takes longer, one of the two nodes is busy, and a late echo shows nothing.
+constexpr Millis quick_call = 500ms;
 constexpr std::size_t echo_bytes = 10 * KiB;  // More than a jumbo frame.
 constexpr std::size_t witnesses = 3;
 
@@ -44,7 +46,7 @@ bool ReachWatch::none_gets_through(const std::stop_token& stop) const {
     const std::uint32_t domain = map->domains.of(other);
     if (domain == map->domains.of(node_.self) || failed.contains(domain)) continue;
     const auto channel = dial(node_, other);
-    auto reply = net::start(*channel, CallBack{node_.self}, echo_wait + 1s);
+    auto reply = net::start(*channel, CallBack{node_.self}, echo_wait + quick_call);
     while (!ready_within(reply, 20ms)) check_stop(stop);
     Result<bool> got_through = reply.get();
     if (!got_through.ok()) continue;

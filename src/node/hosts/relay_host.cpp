@@ -10,16 +10,20 @@ namespace {
 constexpr Millis relay_tick = 25ms;
 // With so many, nearly every node is a home, and may build a part of the index.
 constexpr std::uint32_t many_ranks_per_node = 4;
+constexpr std::size_t reports_at_once = 256;
 constexpr Millis connect_period = 10s;
 
 }  // namespace
 
-template <class Event>
-void RelayHost::feed(const Event& event) {
-  const std::lock_guard lock(mutex_);
-  event();
-  news_ = true;
-  fed_.notify_one();
+void RelayHost::feed(std::function<void()> event) {
+  const std::lock_guard lock(feeding_);
+  events_.push_back(std::move(event));
+  if (events_.size() == 1) fed_.notify_one();
+}
+
+void RelayHost::await_turn() {
+  std::unique_lock lock(feeding_);
+  taken_.wait_for(lock, relay_tick, [this] { return events_.size() < reports_at_once; });
 }
 
 RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, OutcomeHandler& housekeeper,
@@ -38,7 +42,8 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
       relay_(node.self, node.boot, node.config.lease) {
   router.on_notice<commit::ReportNotice>(
       [this](commit::ReportNotice notice, const std::shared_ptr<net::Peer>& peer) {
-        feed([&] {
+        await_turn();
+        feed([this, peer, notice = std::move(notice)]() mutable {
           writers_.try_emplace(peer->id(), peer);
           if (const auto& writing = notice.report.writing)
             most_ranks_ = std::max(most_ranks_, writing->ranks);
@@ -54,13 +59,15 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
   });
   serve_on<protocol::PutKeys>(shelving_, router, [this](const protocol::PutKeys& keys) {
     if (!shelf_.put(keys)) return Done{};
-    feed([&] { relay_.keys_arrived(keys.party, shelf_.has_all(keys.party), keys.revised); });
+    feed([this, party = keys.party, revised = keys.revised, all = shelf_.has_all(keys.party)] {
+      relay_.keys_arrived(party, all && shelf_.has_all(party), revised);
+    });
     return Done{};
   });
 }
 
 void RelayHost::follow(const protocol::Announce& announce) {
-  feed([&] {
+  feed([this, announce] {
     if (announce.term <= relay_.term() || announce.coordinator >= node_.links().size()) return;
     spdlog::info("following node {} in term {}", announce.coordinator, announce.term);
     coordinator_ = announce.coordinator;
@@ -68,7 +75,7 @@ void RelayHost::follow(const protocol::Announce& announce) {
     const auto hear = [this](const net::Incoming& message) {
       auto ruling = serial::decode<commit::NodeUpdate>(message.head);
       if (ruling.usual) pace_.hear(*ruling.usual);
-      feed([&] { relay_.receive(std::move(ruling)); });
+      feed([this, ruling = std::move(ruling)]() mutable { relay_.receive(std::move(ruling)); });
     };
     channel_ = node_.links().connect(coordinator_, {.on_notice = hear, .traffic = net::Traffic::control});
   });
@@ -77,7 +84,7 @@ void RelayHost::follow(const protocol::Announce& announce) {
 void RelayHost::disconnected(std::uint64_t peer, bool expelled) {
   // A node that stops closes the connections itself.
   const bool hung_up = !expelled && !node_.stop().stop_requested();
-  feed([&] {
+  feed([=, this] {
     if (writers_.erase(peer) > 0 && hung_up) relay_.disconnected(peer);
   });
 }
@@ -128,10 +135,14 @@ void RelayHost::run(const std::stop_token& stop) {
   Instant connect_at = ticked;
   commit::MapStamp shared;
   std::string problem;
-  std::unique_lock lock(mutex_);
   while (!stop.stop_requested()) {
-    fed_.wait_until(lock, stop, ticked + relay_tick, [this] { return news_; });
-    news_ = false;
+    std::unique_lock taking(feeding_);
+    fed_.wait_until(taking, stop, ticked + relay_tick, [this] { return !events_.empty(); });
+    const auto events = std::exchange(events_, {});
+    taking.unlock();
+    taken_.notify_all();
+    std::unique_lock lock(mutex_);
+    for (const auto& event : events) event();
     const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked);
     const bool ticks = elapsed >= relay_tick;
     if (ticks) {
@@ -183,7 +194,7 @@ void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& pro
                  [this, id](commit::TaskResult result, const std::stop_token& cancelled) {
                    // Task IDs start again in each term, so the result of a cancelled one must not reach the
                    // relay.
-                   feed([&] {
+                   feed([this, id, cancelled, result = std::move(result)]() mutable {
                      if (!cancelled.stop_requested()) relay_.finished(id, std::move(result));
                    });
                  });

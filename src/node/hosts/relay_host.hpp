@@ -47,8 +47,11 @@ class RelayHost {
   std::vector<commit::Holding> open_receipts(const protocol::MergeKeys& request) const;
 
  private:
-  template <class Event>
-  void feed(const Event& event);
+  /// Leaves the event to the relay's thread. So no network thread waits while that works on a crowd, and no
+  /// crowd keeps it from its heartbeats.
+  void feed(std::function<void()> event);
+  /// Leaves further reports in their sockets while many are fed and not yet taken.
+  void await_turn();
   /// A writer whose credential has ended counts as gone, whatever its process still sends.
   void drop_ended();
   /// Why the coordinator counts this node as down though it hears it, or null. Its writers must then move, as
@@ -69,10 +72,13 @@ class RelayHost {
   const std::function<std::string()> problem_;
   ReachWatch reach_;
 
-  mutable std::mutex mutex_;
+  std::mutex feeding_;
   std::condition_variable_any fed_;
+  std::condition_variable taken_;
+  std::vector<std::function<void()>> events_;
+
+  mutable std::mutex mutex_;
   std::uint32_t most_ranks_ = 0;  ///< Of the versions whose ranks have reported since the last tick.
-  bool news_ = false;
   commit::Relay relay_;
   NodeId coordinator_ = 0;
   std::shared_ptr<net::Channel> channel_;

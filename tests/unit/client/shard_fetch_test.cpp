@@ -229,6 +229,11 @@ TEST_F(Fetch, AStragglerThatBeatsItsStandInIsUsed) {
   EXPECT_EQ(take_asked_bytes()[1], shard_bytes);
 }
 
+TEST_F(Fetch, AStandInThatHangsTooIsReplaced) {
+  replies[1] = replies[4] = Reply::none;
+  EXPECT_TRUE(reads(0, length));
+}
+
 TEST_F(Fetch, AStragglerThatLosesIsWithdrawn) {
   replies[1] = Reply::none;
   ShardFetch fetch = start(0, length);
