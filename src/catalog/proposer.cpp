@@ -248,9 +248,11 @@ void Proposer::count_promises() {
   if (election_->awaited().empty() || (won && now_ >= polled_ + timing::call && leader_->has_outsider()) ||
       (!leader_ && heard())) {
     // Two candidates that split the promises would otherwise meet again, if their calls outlast a turn.
+    // Each has just heard the other, so a rest that ends within the vacancy would not set them apart.
     if (!leader_)
-      rests_until_ = now_ + Millis(mix(election_->answers().at(self()).life.first + ballot.number) %
-                                   timing::backoff.count());
+      rests_until_ =
+          now_ + silence_among(members_->size(), timing::vacancy) - timing::vacancy +
+          Millis(mix(election_->answers().at(self()).life.first + ballot.number) % silence_among(members_->size(), timing::backoff).count());
     end_election();
   }
 }

@@ -11,7 +11,6 @@ namespace cairn::sim {
 namespace {
 
 constexpr Millis beat = 100ms;
-constexpr Millis longest_wait = 60s;
 
 /// Says what is still wrong, or nothing.
 using Complaint = std::function<std::string()>;
@@ -80,6 +79,8 @@ class Scenario {
   }
 
   void await(const char* stage, const Complaint& complaint) {
+    // Some stages run many jobs in turn, and each waits out the silence of the last.
+    const Millis longest_wait = silence_among(world_.plan.nodes, 60s);
     Millis end = world_.now() + longest_wait;
     std::uint64_t progress = 0;
     for (std::string left; !(left = complaint()).empty(); advance()) {

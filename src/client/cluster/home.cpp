@@ -309,7 +309,7 @@ void Home::tick(Instant due) {
     // Any beat renews all of a process's leases, so the others give way to a home that is behind.
     if (!std::exchange(first, false) && writing) {
       const Millis longest = writing->finished() ? lease_ : std::min(lease_, writing->options.deadline / 16);
-      beat = std::max(beat, std::min(16 * party.answered_in.value_or(lease_), longest));
+      beat = std::max(beat, std::min(party.answered_in ? 16 * *party.answered_in : lease_ / 5, longest));
     }
     if (now - party.sent >= beat - tick_period / 2) send(party);
     rest = std::min(rest, until(party.sent + beat));

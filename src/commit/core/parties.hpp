@@ -104,7 +104,7 @@ class Parties {
   PartyTable<Ended> ended_;  ///< Since `ended_since_`.
   PartyTable<Ended> ended_before_;
   Millis ended_since_{0};
-  Millis returned_{0};  ///< When an orphan or a party of an earlier term last came back.
+  Millis returned_{0};  ///< When a party last came back, or turned up at another home.
   bool refused_ = false;
 };
 
