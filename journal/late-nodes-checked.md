@@ -21,4 +21,4 @@ A tester (a model) read the changes for [stragglers](stragglers.md) and [an unev
 **A healthy cluster often repairs.** With 256 ranks on 8 equal links of 8 MB/s, 6 versions of 8 committed without some shard, against 1 of 8 before. Each survey came 2 s later, inside the next checkpoint.
 Stalls were 3.29 to 3.47 s against 3.30 to 3.41, so this neither shows nor rules out the cause of the second version's 0.6 s on real machines. Restarts took 2.9 and 3.1 s against 2.9 and 2.8.
 
-By reading, a stand-in whose disk hangs too is not replaced, so that read waits until one of the two nodes is called slow.
+By reading, a stand-in whose disk hangs too is not replaced, so that read waits until one of the two nodes is called slow. That is [fixed since](bugs/stand-in-hangs-too.md).

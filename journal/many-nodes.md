@@ -74,7 +74,7 @@ We infer that ranks whose homes had been out of touch for 2 s all moved to the f
 | Limit the ranks that a home takes in at once | Not built. It is what a real failover at this size probably needs, and none was tried |
 
 A tester (a model) read the change and found nothing unsafe. These keep their short limits: the doubt after a restart in `open_losses.cpp`, the first value of `Follower::granted`, `missed_nodes`, and the least timeout in `home.cpp`.
-With the factor forced to four at every size, 5 of the catalog simulator's 300 seeds failed, and 21 of the other's. All said "no progress", probably as their limits assume the short timers. That was not traced.
+With the factor forced to four at every size, 5 of the catalog simulator's 300 seeds failed, and 21 of the other's. All said "no progress", probably as their limits assume the short timers. [Five were a real fault](bugs/large-cluster-elects-nobody.md).
 
 ## Faults
 

@@ -474,6 +474,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 - [After a storm, nodes came back to each other's slots](nodes-return-to-each-others-slots.md)
 - [A read called a version lost while two of its nodes were only down](read-forgets-a-silent-holder.md)
+- [With a large cluster's timers, three candidates split the vote for ever](large-cluster-elects-nobody.md)
+- [A read waited when its stand-in hung too](stand-in-hangs-too.md)
+- [Short attributes took forty times their bytes in the coordinator](small-attributes-swell-the-coordinator.md)
+- [A version with the most arrays was aborted for the size of a message](many-arrays-overflow-a-message.md)
 - [A large version was aborted while its repair advanced](repair-counts-as-lateness.md)
 - [One cut link stopped the repair of a third node](cut-link-stops-all-repair.md)
 - [A node behind a firewall or a wrong MTU aborted versions](half-reachable-node-counts-as-up.md)

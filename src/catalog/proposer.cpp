@@ -250,9 +250,9 @@ void Proposer::count_promises() {
     // Two candidates that split the promises would otherwise meet again, if their calls outlast a turn.
     // Each has just heard the other, so a rest that ends within the vacancy would not set them apart.
     if (!leader_)
-      rests_until_ =
-          now_ + silence_among(members_->size(), timing::vacancy) - timing::vacancy +
-          Millis(mix(election_->answers().at(self()).life.first + ballot.number) % silence_among(members_->size(), timing::backoff).count());
+      rests_until_ = now_ + silence_among(members_->size(), timing::vacancy) - timing::vacancy +
+                     Millis(mix(election_->answers().at(self()).life.first + ballot.number) %
+                            silence_among(members_->size(), timing::backoff).count());
     end_election();
   }
 }

@@ -86,7 +86,9 @@ Party* Parties::update(NodeId home, Report report, Millis now) {
     return nullptr;
   }
   if (fresh) party.arrived = now;
-  if (report.admitted && !report.gone && (fresh || party.home != home || party.standing == Standing::orphaned)) returned_ = now;
+  if (report.admitted && !report.gone &&
+      (fresh || party.home != home || party.standing == Standing::orphaned))
+    returned_ = now;
   if (!fresh && party.home != home)
     roster_.ruling(party.home).dismissed.emplace_back(report.party, party.report.serial);
   if (party.home != home || party.standing != Standing::present) party.told.reset();
@@ -122,8 +124,7 @@ std::vector<PartyId> Parties::take_lapsed(Millis now) {
   if (!lapses_.empty()) forget_told();
   std::vector<PartyId> lapsed;
   for (const auto& [id, when] : lapses_) {
-    if (when <= now && (find(id)->report.left || !crowd_returns(when, now)))
-      lapsed.push_back(id);
+    if (when <= now && (find(id)->report.left || !crowd_returns(when, now))) lapsed.push_back(id);
   }
   for (const PartyId id : lapsed) {
     set_standing(*find(id), Standing::gone, now);

@@ -21,7 +21,7 @@ inline Record sample_record() {
           {},
           {sample_segment, 20, 30},
           {1, 2, 3, 4},
-          {{"step", "8"}},
+          PackedAttributes(Attributes{{"step", "8"}}),
           12,
           true,
           false,
