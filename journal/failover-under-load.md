@@ -18,7 +18,7 @@
 
 ## Trials
 
-The machine was too busy to set up 128,000 ranks, even with the old code. So the script ran with fewer ranks, and as much less CPU for each node. Each result is one run.
+The machine was at first too busy to set up 128,000 ranks, even with the old code. So the script ran with fewer ranks, and as much less CPU for each node. Each result is one run.
 
 | Code | 32,000 ranks, 0.075 cores | 64,000 ranks, 0.15 cores |
 |---|---|---|
@@ -29,4 +29,6 @@ The machine was too busy to set up 128,000 ranks, even with the old code. So the
 
 We had first let an unanswered report wait for a whole lease. But a connection drops notices beyond 4 MiB, and that probably let the old home give up such a rank before the new one had heard of it.
 With 0.075 cores the failover now ends, but the version is still lost. The benchmark moves a sixth of all ranks to one home at once, which real ranks do not.
-The script with 800 processes and TLS saved its version in 28 s, with one new term.
+The script itself, with 128,000 ranks and 0.3 cores, then passed with one new term.
+
+**Still open:** the script with 800 processes and TLS saved its version in 28 and 29 s, but once aborted it for a rank that "lost contact", after four new terms.

@@ -4,8 +4,9 @@ import contextlib
 import sys
 from pathlib import Path
 
+from faults.cluster import wait_for
 from faults.hosts import HostedCluster, configure
-from support import KiB, MiB, check, put, wait_for
+from support import KiB, MiB, check, put
 
 with contextlib.closing(HostedCluster(Path(sys.argv[1]), 5, stallable=False)) as cluster:
     cluster.create(64 * MiB, 600, in_racks=False)
@@ -21,7 +22,8 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 5, stallable=False)) as
 
     wait_for("the node to notice", lambda: "check its firewall and MTU" in log_of(sick))
     wait_for("a sound coordinator to count it as down",
-             lambda: any(f'"event":"node_down","peer":{sick}' in log_of(node) for node in range(5) if node != sick))
+             lambda: any(f'"event":"node_down","peer":{sick}' in log_of(node)
+                         for node in range(5) if node != sick))
     put(cluster, "r", 1, 300 * KiB, "--timeout", "120s")
     check(cluster, "r", 1, 300 * KiB)
     configure(nft, "flush ruleset\n")

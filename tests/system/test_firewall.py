@@ -11,6 +11,7 @@ def test_another_node_takes_over(tmp_path: Path, start: str) -> None:
     assert "took over" in in_own_network("firewall.py", tmp_path / "cluster", start, as_init=True)
 
 
-@pytest.mark.parametrize(("node", "fault"), [("other", "port"), ("other", "packets"), ("coordinator", "packets")])
+@pytest.mark.parametrize(("node", "fault"),
+                         [("other", "port"), ("other", "packets"), ("coordinator", "packets")])
 def test_a_half_reachable_node_counts_as_down(tmp_path: Path, node: str, fault: str) -> None:
     assert "came back" in in_own_network("half_reachable.py", tmp_path / "cluster", node, fault, as_init=True)

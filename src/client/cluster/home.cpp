@@ -291,7 +291,8 @@ void Home::tick(Instant due) {
   for (auto* contacts : {&candidates_, &former_homes_})
     std::erase_if(*contacts, [now](const Contact& contact) { return contact.expires < now; });
   if (unanswered_) *unanswered_ += tick_period;
-  if (candidates_.empty() && former_homes_.empty()) until_try_ = std::min(until_try_, commit::timing::home_silence);
+  if (candidates_.empty() && former_homes_.empty())
+    until_try_ = std::min(until_try_, commit::timing::home_silence);
   until_try_ -= tick_period;
   if (until_try_ < 0ms && (unanswered_ > patience() || !home_in_touch_)) try_another();
   // One writer's beats show whether the home lives. Further ones that only wait need just keep their leases.
