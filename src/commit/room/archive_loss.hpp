@@ -3,6 +3,7 @@
 
 #include "commit/core/state.hpp"
 #include "commit/ledger/line.hpp"
+#include "commit/ledger/losses.hpp"
 #include "commit/protocol/queries.hpp"
 #include "commit/room/room.hpp"
 
@@ -13,13 +14,6 @@ constexpr std::size_t most_listed = 20;
 
 /// Records what a check of the version has found. `mended` says that it also uploaded what it could.
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended);
-
-/// Those that may have written the packs that a version with a loss lacks.
-std::set<TxnId> writers_of_loss(const Ledger& ledger, const Record& record);
-/// Any version of the run may borrow the packs that another was found to lack.
-std::map<TxnId, ArchiveLoss> losses_of(const Ledger& ledger, const std::string& run);
-/// See CheckTask::corrupt.
-std::set<TxnId> corrupt_writers(const Ledger& ledger, const std::string& run);
 
 /// The transactions that no node may evict, since the buffer may have the only copy of their packs.
 std::vector<TxnId> kept_in_buffer(const Ledger& ledger);

@@ -1,7 +1,7 @@
 #include "commit/versions/loan.hpp"
 
 #include "commit/core/look_portions.hpp"
-#include "commit/room/archive_loss.hpp"
+#include "commit/ledger/losses.hpp"
 
 namespace cairn::commit {
 namespace {
