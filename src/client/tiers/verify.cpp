@@ -1,4 +1,6 @@
 // Checks every copy of a version's segments.
+#include <thread>
+
 #include "client/cluster/verify_protocol.hpp"
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
@@ -7,11 +9,14 @@
 namespace cairn::client {
 namespace {
 
+constexpr Millis longest_silence = 15s;
+
 struct Verifier {
   Context& context;
   Owners owners{context};
   VerifyReport report;
   std::map<TxnId, std::uint64_t> missing;  ///< Shards, by the version that wrote them.
+  std::optional<Instant> waits_until;
 
   Finish start(const format::SegmentRef& segment) {
     const auto shards = call_owner<protocol::VerifyShards>(context, segment);
@@ -23,8 +28,11 @@ struct Verifier {
 
   void finish(const format::SegmentRef& segment, protocol::ShardCounts shards,
               const std::function<Status()>& archived) {
-    for (Retry retry(context.patience()); !archived && shards.bad == 0 && !shards.doubt.ok();) {
-      retry.again(shards.doubt);
+    // A node that pauses is waited for. One that stays silent gives no shards, which the report must show.
+    while (!archived && shards.bad == 0 && !shards.doubt.ok()) {
+      if (!waits_until) waits_until = after(std::min(context.patience().timeout / 2, longest_silence));
+      if (Clock::now() >= *waits_until) break;
+      std::this_thread::sleep_for(100ms);
       shards = call_owner<protocol::VerifyShards>(context, segment)().value();
     }
     ++report.segments;
