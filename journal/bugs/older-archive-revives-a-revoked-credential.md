@@ -10,4 +10,4 @@
 It costs a `credential confirm` also where the disks were current, which the store cannot know.
 The next tester (a model) showed that we had left out the fences, so a job that had lost its run saved again. The order now ends all known jobs and their open versions too.
 
-**Test.** `test_old_disks_and_a_still_older_archive_vouch_for_no_credential` in `tests/system/test_ended_access.py`.
+**Test.** `test_old_disks_and_a_still_older_archive_vouch_for_nobody` in `tests/system/test_ended_access.py`.

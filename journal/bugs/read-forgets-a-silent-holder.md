@@ -11,6 +11,6 @@ A test of random mixes of silent, empty and earlier holders then failed at its 1
 
 **Fix.** A new request inherits the doubt. The two absences that a verdict needs must now come in a row. The message names the nodes that lack their shards.
 
-**Not proved.** The logs do not show whether the dead nodes' slots had earlier holders in that run. If it happens again, the message will say which nodes answered.
+**Not proved.** The logs do not show whether the dead nodes' slots had earlier holders in that run, though its storms can leave [stand-ins](nodes-return-to-each-others-slots.md) listed. If it happens again, the message will say which nodes answered.
 
 **Test.** `Fetch.NoMixOfSilentAndEarlierHoldersMakesASegmentSeemGone` in `tests/unit/client/shard_fetch_test.cpp`.

@@ -190,7 +190,7 @@ def test_the_check_of_a_copy_covers_every_version_and_the_latest_head(cluster: C
 
 
 def test_the_check_fails_for_a_version_that_is_known_to_be_lost(cluster: Cluster, archive: Path,
-                                                               copy: Path) -> None:
+                                                                copy: Path) -> None:
     for pack in packs(archive):
         pack.unlink()
     cluster.run("verify", code=1)
@@ -207,7 +207,8 @@ def test_an_open_reader_does_not_splice_a_backup_to_what_it_has_read(cluster: Cl
     back_up(cluster, archive, copy)
     for version in (1, 2, 3):
         put_cold(cluster, "s", version, KiB)
-    with contextlib.closing(Client(cluster.dir / "client.toml", archive=cluster.dir / "cluster.toml")) as reader:
+    reader = Client(cluster.dir / "client.toml", archive=cluster.dir / "cluster.toml")
+    with contextlib.closing(reader):
         assert reader.call("open", run="s", version=3).ok
         cluster.wipe(*NODES)
         shutil.rmtree(archive)

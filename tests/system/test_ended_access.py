@@ -102,12 +102,13 @@ def test_a_users_command_outlasts_the_wait_for_the_archive(cluster: Cluster, tmp
     start_without_archive(cluster, tmp_path)
     patient = cluster.spawn("get", "r", 1, "data", *ada, "--timeout", "5min")
     for _ in range(2):
-        wait_for("the reason", lambda: '"ada" waits' in cluster.run("ls", *ada, "--timeout", "2s", code=None).err)
+        wait_for("the reason",
+                 lambda: '"ada" waits' in cluster.run("ls", *ada, "--timeout", "2s", code=None).err)
     (tmp_path / "away").rename(tmp_path / "archive")
     assert patient.finish().out == content("r", 1, KiB)
 
 
-def test_old_disks_and_a_still_older_archive_vouch_for_no_credential(cluster: Cluster, tmp_path: Path) -> None:
+def test_old_disks_and_a_still_older_archive_vouch_for_nobody(cluster: Cluster, tmp_path: Path) -> None:
     ada = issue(cluster, "ada", *READER)
     with cluster.paused(*NODES):
         copy_tree(tmp_path / "archive", tmp_path / "backup")

@@ -46,7 +46,8 @@ def test_a_fence_outlives_the_catalogs_without_a_version(start: Start, tmp_path:
 
 
 @pytest.mark.parametrize("catalogs_left", [0, 1])
-def test_a_batch_job_stays_shut_out_through_recoveries(start: Start, tmp_path: Path, catalogs_left: int) -> None:
+def test_a_batch_job_stays_shut_out_through_recoveries(start: Start, tmp_path: Path,
+                                                       catalogs_left: int) -> None:
     archive = tmp_path / "archive"
     cluster = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", archive)
     cluster.env["SLURM_JOB_ID"] = "100"
