@@ -237,7 +237,7 @@ class Node {
                             node_.session.network, router_,    std::bind_front(&Node::ask_archive, this)};
   OutcomeHandler housekeeper_{node_, catalog_, router_};
   ShardService shards_{node_, housekeeper_, router_};
-  Stager stager_{node_, shards_, archive_watch_, router_};
+  Stager stager_{node_, shards_, archive_watch_, router_, [this] { housekeeper_.review_room(); }};
   SharedReads shared_reads_{node_, router_};
   KeySpool shelf_{node_.own().folder, node_.memory.shelved_keys};
   Indexer indexer_{node_, shelf_, std::bind_front(&RelayHost::open_receipts, &relay_), router_};

@@ -22,9 +22,8 @@ std::uint64_t next_footprint(const CoordinatorState& state, const Ledger::Run& r
 }
 
 // If they could not all be in the buffer, to spare some lenders would only cost the room ahead.
-std::set<TxnId> needed_to_restart(const CoordinatorState& state, const Ledger::Run& run,
+std::set<TxnId> needed_to_restart(const CoordinatorState& state, const Ledger::Run& run, const Record* point,
                                   std::uint64_t capacity) {
-  const Record* point = restart_point(state.ledger, run);
   if (point == nullptr) return {};
   std::set needed{point->txn};
   if (!point->borrowed) return needed;
@@ -41,17 +40,21 @@ std::set<TxnId> needed_to_restart(const CoordinatorState& state, const Ledger::R
 }  // namespace
 
 std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVersions& versions) {
-  const TxnId last_commit = state.ledger.last_commit();
-  if (std::exchange(last_commit_, last_commit) == last_commit && state.now < good_until_) return free_bytes_;
+  const std::pair basis(state.ledger.last_commit(), state.ledger.readings());
+  if (std::exchange(basis_, basis) == basis && state.now < good_until_) return free_bytes_;
   good_until_ = state.now + figure_lasts;
   std::uint64_t all = 0;
   spared_.clear();
   const std::uint64_t capacity = state.roster.live_capacity();
   for (const auto& [name, run] : state.ledger.runs()) {
     const std::uint64_t next = next_footprint(state, run);
-    const bool restarts =
-        !run.being_read.empty() || state.parties.count(name, run.record.owner, Standing::present) > 0;
-    if (next > 0 || restarts) spared_.merge(needed_to_restart(state, run, capacity));
+    const auto spare = [&, &of = run](const Record* point) {
+      spared_.merge(needed_to_restart(state, of, point, capacity));
+    };
+    const bool present = state.parties.count(name, run.record.owner, Standing::present) > 0;
+    if (next > 0 || present) spare(restart_point(state.ledger, run));
+    // A job may go back to an older version.
+    for (const TxnId txn : run.being_read) spare(state.ledger.find(txn));
     if (versions.is_shut_out(run)) continue;
     std::uint64_t wanted = next * state.settings.versions_ahead;
     for (const auto& [version, txn] : run.open) wanted -= std::min(wanted, versions.all().at(txn).room());

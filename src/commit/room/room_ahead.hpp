@@ -17,7 +17,7 @@ class RoomAhead {
  private:
   std::set<TxnId> spared_;
   std::uint64_t free_bytes_ = 0;
-  TxnId last_commit_ = TxnId::none;  ///< When that was worked out.
+  std::pair<TxnId, std::uint64_t> basis_;  ///< The last commit and the readings, when that was worked out.
   Millis good_until_{0};
 };
 

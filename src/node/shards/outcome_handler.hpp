@@ -25,6 +25,7 @@ class OutcomeHandler {
   void expect(const std::vector<TxnId>& doubted, std::optional<std::uint64_t> bequeathed_bytes);
   commit::NodeFacts facts();
   const RepairBacklog& arrears() const { return arrears_; }
+  void review_room() { guard_.review_room(); }
   const EvictionGuard& guard() const { return guard_; }
   /// Whether the cluster has a version that is yet to drain.
   bool knows_unpersisted() const {

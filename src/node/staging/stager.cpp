@@ -53,10 +53,12 @@ void Stager::take_order(const Order& order, const net::Call<Order>& call, Pool& 
       call.client);
 }
 
-Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router)
+Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router,
+               std::function<void()> lacks_room)
     : node_(node),
       shards_(shards),
       watch_(watch),
+      lacks_room_(std::move(lacks_room)),
       longest_patience_(usual_patience),
       parts_(node, shards, std::bind_front(&Stager::admit, this), router) {
   router.on_call<ReadArchived>([this](const ReadArchived& request, const net::Call<ReadArchived>& call) {
@@ -342,8 +344,10 @@ void Stager::check_due(Instant due) const {
 }
 
 bool Stager::has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes) const {
-  return keeping_bytes_ + coming_bytes + format::disk_bytes(segment.length) <=
-         node_.store.room_for_readers(segment.id.pack.txn);
+  const bool fits = keeping_bytes_ + coming_bytes + format::disk_bytes(segment.length) <=
+                    node_.store.room_for_readers(segment.id.pack.txn);
+  if (!fits) lacks_room_();
+  return fits;
 }
 
 bool Stager::can_make_room(const format::SegmentRef& segment) const {

@@ -15,7 +15,10 @@ namespace cairn::node {
 
 class Stager {
  public:
-  Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router);
+  /// `lacks_room` is called when a reader's copy is refused, since a job may just have begun to restore that
+  /// version.
+  Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::Router& router,
+         std::function<void()> lacks_room);
 
   void forget(TxnId txn) { cache_.forget(txn); }
   bool short_of_memory() const { return replies_.contended(); }
@@ -60,6 +63,7 @@ class Stager {
   Resources& node_;
   ShardService& shards_;
   ArchiveWatch& watch_;
+  const std::function<void()> lacks_room_;
   FetchCache cache_{node_.memory.archive_cache};
   HotSpots hot_;
   std::atomic<std::uint64_t> keeping_bytes_ = 0;  ///< On their way into the store.

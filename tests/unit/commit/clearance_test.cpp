@@ -405,6 +405,14 @@ TEST_F(Clearances, AFinishedRunsRestartPointGoesLastForTheRoomAhead) {
   EXPECT_THAT(answer.bases, testing::ElementsAre(txn_of(3)));
 }
 
+TEST_F(Clearances, AnOlderVersionIsSparedWhileAJobRestoresIt) {
+  Ledger ledger(rig.catalog);
+  ledger.set_being_read("old", txn_of(1), true);
+  rig.store(ledger.take_changes());
+  make_run_active();
+  EXPECT_THAT(rig.ask(query::MayEvict{}).spared, testing::UnorderedElementsAre(txn_of(1), txn_of(3)));
+}
+
 TEST_F(Clearances, TheWaitStopsTheDeadlineOnlyOfJobsWithShardsInLine) {
   Report queued = writer_of(1, 1);
   queued.writing->queued = true;
