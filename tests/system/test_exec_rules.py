@@ -117,6 +117,27 @@ def test_a_first_checkpoint_may_not_go_on(site: Site, case: str) -> None:
     assert "in turns" in output and site.fit() == []
 
 
+def test_work_without_cairn_since_a_first_job_stays(site: Site) -> None:
+    for text, way in ("before", "dies"), ("since", "ends"):
+        for name in "chk", "chk.old", "clock":
+            (site.folder / name).write_text(text)
+        output = site.exec(1, [*FLAGS, "--also", "clock"], *CASES, "rotates_and_may_die", "chk", way,
+                           succeeds=way == "ends")
+        assert str([text] * 3) in output
+
+
+def test_the_digit_of_an_ending_is_no_checkpoints_number(site: Site) -> None:
+    site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, "alternates")
+    assert site.fit() == [1, 2]
+
+
+def test_a_restart_may_delete_several_checkpoints_as_bad(site: Site) -> None:
+    for _ in 1, 2, 3:
+        site.exec(1, FLAGS, *CASES, "has_a_note_in_each_folder")
+    site.exec(1, FLAGS, *CASES, "only_deletes", "chk.3", "chk.2")
+    assert site.fit() == [1]
+
+
 def test_an_empty_marker_joins_its_checkpoint(site: Site) -> None:
     site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, "marks_after_a_barrier")
     assert site.files(site.fit()[-1]) == {"chk.2": b"chk.2", "chk.2.ok": b""}

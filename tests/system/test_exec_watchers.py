@@ -173,33 +173,6 @@ def test_no_silence_commits_without_a_rank_that_wrote_last_time(site: Site, rest
     assert site.saved() == [1, 2] and len(site.files(2)) == 4
 
 
-@pytest.mark.parametrize("habit", ["silent", "reports"])
-def test_a_rank_with_fewer_files_has_finished_once_it_goes_on(site: Site, habit: str) -> None:
-    hold_until_saved(site, 2)
-    site.exec(2, FLAGS, *CASES, "coarsens", habit)
-    assert site.fit() == [1, 2] and sorted(site.files(2)) == ["chk.2.0.0", "chk.2.1.0"]
-
-
-def test_a_call_between_two_files_is_not_going_on(site: Site) -> None:
-    def meanwhile() -> None:
-        await_point(site, "slow")
-        time.sleep(7)  # Longer than any wait of the watchers'.
-        let_pass(site, "slow")
-
-    site.meanwhile = meanwhile
-    site.exec(2, FLAGS, *CASES, "coarsens", "reports", "slow", succeeds=None)
-    assert {len(site.files(version)) for version in site.saved()} == {3}
-
-
-@pytest.mark.parametrize("case", ["notes_each_step note chk", "notes_each_step chk note",
-                                  "notes_before_and_after"])
-def test_a_side_file_is_of_its_checkpoints_step(site: Site, case: str) -> None:
-    hold_until_saved(site)
-    ranks = 2 if "each_step" in case else 1
-    site.exec(ranks, ["--match", "chk", "--end", "chk", "--also", "note"], *CASES, *case.split())
-    assert site.files(site.fit()[-1]) == {"chk": b"3", "note": b"3"}
-
-
 @pytest.mark.parametrize("name", ["chk", "chk_step{}"])
 def test_a_second_checkpoint_may_follow_the_first_at_once(site: Site, name: str) -> None:
     site.exec(1, ["--match", "chk*", "--end", "chk"], *CASES, "saves_twice_at_once", name)

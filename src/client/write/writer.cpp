@@ -507,11 +507,12 @@ void Writer::write(SegmentWriter& segments) {
     if (drain_lags_ && in_background_) repacks |= packer.spare_the_drain();
     loans_.pass_on(batch->pieces, [&](std::span<Piece> pieces) {
       if (repacks) {
-        for (std::vector<Piece> raw; Piece & piece : pieces) {
+        std::vector<Piece> raw;
+        for (Piece& piece : pieces) {
           raw.push_back(unpacked(std::move(piece)));
-          if (raw.size() == context_.crew.size() || &piece == &pieces.back())
-            packer.add(std::exchange(raw, {}));
+          if (raw.size() == context_.crew.size()) packer.add(std::exchange(raw, {}));
         }
+        if (!raw.empty()) packer.add(raw);
       } else {
         packer.add(pieces, in_background_);
       }

@@ -1,6 +1,7 @@
 """Programs that meet real files, or count on what an earlier job left."""
 
 import os
+import shutil
 import signal
 import sys
 import time
@@ -153,3 +154,16 @@ def has_a_note_in_each_folder() -> None:
     os.makedirs(f"chk.{step}", exist_ok=True)
     Path(f"chk.{step}/info").write_text("note")
     save(f"chk.{step}/state")
+
+
+@case
+def alternates() -> None:
+    for name in "chk_odd.h5", "chk_even.h5":
+        write_and_rename(name)
+
+
+@case
+def only_deletes() -> None:
+    for name in sys.argv[2:]:
+        got(Path(name, "state").read_text())
+        shutil.rmtree(name)

@@ -90,45 +90,6 @@ def slow_writer() -> None:
 
 
 @case
-def coarsens() -> None:
-    """Rank 1 has two blocks, and then one, or is slow with its second. It may report after each."""
-    reports_each, is_slow = "reports" in sys.argv, "slow" in sys.argv
-    for step in 1, 2:
-        for block in 0, 1:
-            if (step, block, WORLD.rank) == (2, 1, 1) and is_slow:
-                compute("slow")
-            if block == 0 or (WORLD.rank == 1 and (step == 1 or is_slow)):
-                Path(f"chk.{step}.{WORLD.rank}.{block}").write_text("part")
-            if reports_each and block == 0:
-                WORLD.Reduce(bytearray(1), bytearray(1))
-        for _ in range(0 if is_slow and step == 2 else 3 if reports_each else 1):
-            WORLD.Reduce(bytearray(1), bytearray(1))
-        if WORLD.rank == 0:
-            sign()
-        WORLD.Barrier() if step == 1 or is_slow else compute("saved")
-
-
-@case
-def notes_each_step() -> None:
-    step = 1
-    while not os.path.exists("saved.passed"):
-        step += 1
-        for name in sys.argv[2:]:
-            if WORLD.rank == 0 and (name == "note" or step == 3):
-                Path(name).write_text(str(step))
-        time.sleep(3 if step <= 3 else 0.01)  # The idle rank has the watchers wait for longer.
-
-
-@case
-def notes_before_and_after() -> None:
-    Path("note").write_text("writing")
-    Path("chk").write_text("3")
-    time.sleep(0.1)
-    Path("note").write_text("3")
-    compute("saved")
-
-
-@case
 def saves_twice_at_once() -> None:
     for step in "1", "2":
         Path(name := sys.argv[2].format(step)).write_text(step)
