@@ -13,6 +13,17 @@
 
 So [the poll before each commit](fresh-evidence.md) does not show on 16 nodes of one machine.
 
+The same again, after the fixes to failovers, the drain, the archive's calls and placement:
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| First stall, s | 4.11, 3.85, 3.83 | 3.87, 3.83, 3.99 |
+| Second stall, s | 3.44, 3.27, 3.24 | 3.25, 3.34, 3.27 |
+| Restart, s | 3.79, 3.34, 3.48 | 3.26, 3.46, 3.48 |
+| A tiny version, ms | 8.0, 8.1, 8.4 | **10.2, 9.3, 10.4** |
+
+A tiny version is 1 to 2 ms slower in every pair. The cause has not been looked for.
+
 `bench/exec.sh /var/tmp/new stall 1`, as each run's median of five stalls in seconds:
 
 | | 0.5.0 | With the fixes |

@@ -96,9 +96,8 @@ def test_a_prune_that_the_log_cannot_take_fails_and_frees_its_room_later(start: 
     packs = list(cluster.dir.glob("archive/cairn/data/*/*"))
     put_cold(cluster, "r", 2, SIZE)
     cluster.set_archive("quota_bytes=1")
-    # So short a timeout may also end before anything is pruned.
-    wait_for("the prune", lambda: "no room is freed" in cluster.run(
-        "prune", "r", "--keep-last", 1, "--timeout", "3s", code=UNAVAILABLE).err)
+    pruned = cluster.run("prune", "r", "--keep-last", 1, "--timeout", "30s", code=UNAVAILABLE)
+    assert "no room is freed" in pruned.err
     assert packs and all(pack.exists() for pack in packs)
     cluster.set_archive(f"quota_bytes={100 * MiB}")
     wait_for("the room", lambda: not any(pack.exists() for pack in packs))

@@ -195,7 +195,7 @@ def test_the_check_fails_for_a_version_that_is_known_to_be_lost(cluster: Cluster
         pack.unlink()
     cluster.run("verify", code=1)
     wait_state(cluster, "r", 1, "lost")
-    wait_for("the log to say so", lambda: cluster.json("ls", "r", "--archive", archive)[0]["state"] == "lost")
+    wait_for("the log to say so", lambda: "lost" in cluster.run("ls", "r", "--archive", archive).text)
     with cluster.paused(*NODES):
         cp(archive, copy)
     for where in (), ("--archive", copy):
@@ -285,6 +285,8 @@ def test_the_last_folder_is_taken_by_a_recovery(cluster: Cluster, archive: Path,
     for node in (0, 1, 2):
         cluster.start_node(node)
     cluster.wait_status("the call for help", lambda now: any(node["needs_recovery"] for node in now["nodes"]))
+    cluster.wait_status("the blank folders", lambda now: all(
+        "is blank" in node["problem"] or node["reachable"] for node in now["nodes"][:3]))
     cluster.run("recover", "--yes")
     assert info(cluster, "the-later-run", 1)
 

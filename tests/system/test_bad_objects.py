@@ -25,6 +25,7 @@ def test_so_is_one_that_goes_bad_before_its_entry(cluster: Cluster, relay: Relay
     save(cluster, 1, 100)
     relay.denied = b"log/%020d" % len(list(cluster.dir.glob("archive/cairn/log/0*")))
     put(cluster, "r", 2, MiB)
+    wait_for("its pack", lambda: largest(packs(cluster)).stat().st_size >= MiB)
     cluster.wait_status("its entry to fail", lambda now: "log cannot be reached" in str(now["problems"]))
     relay.spoil(largest(packs(cluster)))
     relay.denied = b""

@@ -127,7 +127,7 @@ def test_old_disks_and_a_still_older_archive_vouch_for_nobody(cluster: Cluster, 
     assert '"ada"' in told and "pins may be missing" in told
     assert listed(cluster) == {"ada": "waiting"}
     assert "new job token" in put(cluster, "r", 4, KiB, "--job", "old", code=REFUSED).err
-    cluster.run("get", "r", 1, "data", *ada, "--timeout", "1s", code=UNAVAILABLE)
+    cluster.run("get", "r", 1, "data", *ada, "--timeout", "10s", code=UNAVAILABLE)
     cluster.run("credential", "confirm")
     cluster.run("get", "r", 1, "data", *ada)
 

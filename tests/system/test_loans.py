@@ -64,6 +64,7 @@ def test_a_loss_reaches_an_open_version_through_a_base_that_drains(cluster: Clus
     first = packs(cluster, "0-*")
     with drain_held(cluster):
         cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1)
+        cluster.wait_healthy()
         with job_of(cluster, "r", 1) as job:
             begin_and_put(job, 3, base=2)
             cluster.run("verify", "r", 2)
@@ -98,6 +99,7 @@ def test_the_sound_part_of_a_damaged_version_can_still_be_inherited(cluster: Clu
     cluster.run("verify", "r", 1, code=1)
     wait_state(cluster, "r", 1, "lost")
     cluster.run("put", "r", 3, block(cluster, "more", b"y"), "--base", 2)
+    cluster.run("persist", "r", 3)
     cluster.run("verify", "r", 3)
 
 

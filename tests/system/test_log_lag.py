@@ -42,7 +42,7 @@ def test_changes_that_the_archive_lacks_are_not_silent_and_their_loss_deletes_no
                        ("credential", "issue", "ada", "--access", "read", "--all-runs",
                         "--output", cluster.dir / "ada.toml")):
             assert WARNING in cluster.run(*change).err
-        pruned = cluster.run("prune", "r", "--keep-last", 1, "--timeout", "10s", code=UNAVAILABLE)
+        pruned = cluster.run("prune", "r", "--keep-last", 1, "--timeout", "30s", code=UNAVAILABLE)
         assert "no room is freed" in pruned.err
         cluster.run("persist", "r", 1, "--timeout", "3s", code=UNAVAILABLE)
         cluster.wipe(*NODES)
@@ -72,7 +72,7 @@ def test_nothing_is_confirmed_that_a_backups_log_lacks(cluster: Cluster, archive
         for folder in "log", "incarnations":
             shutil.rmtree(archive / folder)
             (tmp_path / "backup" / folder).rename(archive / folder)
-    cluster.run("persist", "r", 2, "--timeout", "1s", code=UNAVAILABLE)
+    cluster.run("persist", "r", 2, "--timeout", "10s", code=UNAVAILABLE)
     cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
     assert WARNING in cluster.run("mark", "r", 2, "pinned").err
 

@@ -176,7 +176,7 @@ def test_persist_takes_no_earlier_success_for_a_check_that_fails(cluster: Cluste
         cluster.run("persist", "r", 1)  # Its check comes after that one.
         for folder in "log", "incarnations":
             (cluster.dir / "archive/cairn" / folder).rename(tmp_path / folder)
-        assert succeed(job.step("is-persisted", version=1)) == [False]
+        assert succeed(job.step("is-persisted", version=1, limit_ms=15000)) == [False]
 
 
 def test_evict_looks_before_it_drops_the_last_copy(either: Cluster) -> None:

@@ -71,6 +71,7 @@ def test_so_is_one_that_lacks_a_dead_node_and_two_disks(start: Start) -> None:
     dead, *emptied = [node for node in NODES if node not in members(cluster)][:3]
     cluster.set_archive("outage=1")
     put(cluster, "r", 1, SIZE)
+    cluster.wait_healthy()
     cluster.kill(dead, *emptied)
     for node in emptied:
         largest(shard_files(cluster, node)).unlink()

@@ -31,7 +31,7 @@ def test_a_deletion_that_is_undone_is_named(start: Start, tmp_path: Path) -> Non
     put(cluster, "r", 1, KiB)
     cluster.run("persist", "r", 1)
     archive.rename(tmp_path / "away")
-    wait_for("the order", lambda: "is deleted" in cluster.run(
+    wait_for("the order", lambda: "it is deleted" in cluster.run(
         "rm", "r", "--all", "--yes", "--timeout", "3s", code=UNAVAILABLE).err)
     cluster.kill(*NODES)
     cluster.wipe(0, 1, 2)

@@ -109,7 +109,7 @@ class Client {
     if (op == "erase") return erase(id, request);
     if (op == "history") return history(run, version, request.at("row"));
     if (op == "prune") return run.prune(rule(request)).pruned;
-    if (op == "is-persisted") return run.persist(version, cairn::Millis(0));
+    if (op == "is-persisted") return run.persist(version, cairn::Millis(request.value("limit_ms", 0)));
     if (op == "advise") return run.advise(request.at("bytes")).fits;
 
     if (op == "begin") {

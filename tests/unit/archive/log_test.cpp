@@ -29,6 +29,8 @@ TEST(LogFormat, IsAsDocumented) {
             with_checksum("CAIRNLOG\4\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s));
   EXPECT_EQ(decode_log_entry(0x0102, with_checksum("CAIRNLOG\1\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s)),
             (LogEntry{7, "hi"}));
+  EXPECT_EQ(decode_log_entry(0x0102, with_checksum("CAIRNLOG\3\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s)),
+            (LogEntry{7, "hi"}));
   EXPECT_EQ(decode_log_entry(0x0102, with_checksum("CAIRNLOG\2\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s)),
             (LogEntry{7, "hi"}));
 }

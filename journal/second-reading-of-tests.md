@@ -1,0 +1,77 @@
+# A second reading of the changed tests
+
+A tester (a model) who wrote none of the changes judged them, by reading alone. No test and no proposed edit was run.
+
+Not read: the bodies of added unit tests, the scripts of the known bugs, the release's checker, and most of `journal/bugs`. For E6 and most of E13, only the tests' names. `model/` did not change.
+
+## Changed tests
+
+### Weaker
+
+| Test | How | Put back by |
+|---|---|---|
+| The runner, `test_known_bugs.py` | A script that fails for the wrong reason gets two more tries, and a later pass hides that failure. The limit fell from 900 s to 300 s, and a script that exceeds it is skipped | Run once, and add a bug's other words to `bugs.toml`. Set `LIMIT_S = 900` |
+| `test_the_timeout_of_a_save_covers_its_base` | The limit of 20 s stays. But both cases accept exit 0, so neither need meet the timeout | For `list`, stage the save up to three times, with new IDs. Hold each to 20 s, and demand that one exits 6 |
+| `test_borrowed.py` | It demands more of the product: the right bytes, not a refusal. But no test reaches the two `changed_memory` guards now | In `shard_sender_test.cpp`, change a sent byte. Then answer `corrupt` in one case, and force a new placement in another. Demand `invalid` |
+| `test_what_cannot_drain_again_stays_...` | It demanded the bug, so it had to go. But its refusal to evict the lending base went too. No system test shows "only the buffer has" now | Add `cluster.run("evict", "r", 1, code=REFUSED)` after `wait_state` in `test_a_version_with_a_loss_is_looked_at_for_more` |
+| `installed/exec.sh` | It allows every name that MPICH exports, not only its calls | Filter MPICH's names with `grep -E '^P?MPI_'` |
+| `LogFormat.IsAsDocumented` | It writes format 4, and reads 1 and 2. Format 3, which 0.5.0 wrote, is left to the sample archives | Add the same line of `decode_log_entry` for `\3` |
+
+### As strict, or stricter
+
+| Test | Why |
+|---|---|
+| The simulator's "a sweep deletes a pack" | It allows more, and rightly. The log must have the version both as lost and as buried. Other checks allow a burial only while the run is being deleted, and no deletion of what a readable version needs |
+| The simulator's office, scenario and campaign | The timers and the limit of 60 s grow only from 128 nodes, or with `--slow`. Old seeds have at most 67 nodes |
+| The simulator's sweep, and `planted.py` | They follow the new field `base`. The planted bug still spares nothing |
+| `nemesis.py` | Stricter from five nodes on: more wipes fall in one outage |
+| `test_backup.py` | Stricter. Both tests give `recover` one try, and six nodes are back |
+| `test_hidden_folders.py` | It demanded the bug. It now demands four starts, the fifth's wait, and that late mounts are found |
+| `test_log_lag.py` | The prune must fail, not only warn. The same versions must be kept |
+| `test_lost_entries.py` | The packs must still stay, and the prune must still succeed |
+| `test_a_version_with_a_loss_is_looked_at_for_more` | A blocked folder keeps the loss. The second purge and the read are as before |
+| `ARestartPointGoesOnlyForAPut` | The same demands, of an active run. The rule for finished runs changed on purpose, and has its own test |
+| `AVersionThatIsMarkedFitMeanwhileIsNotAbandoned` | It demanded a false parent. Its old demands stay for an own ID |
+| `ObjectsArePlainFilesAndLeaveNothingBehind` | It demanded the bug. `data/` must now exist and be empty |
+| `Nfs.*` and the spy | The spy hears other threads only where a test asks |
+| Golden bytes | New fields only. The entry of 0.5.0 must still load |
+| `test_faults.py`, `Relay`, `MemoryArchive`, and the fixtures of clearances, drain lanes and standstills | New switches are off by default. No seed, limit or demand changed |
+| Tests that take `PackedAttributes`, `Traffic` or a new signature | The same values and demands |
+| `test_drain.py` | It counts only lookups of packs, with no slack. It also demands the second try's lookups |
+| `test_wrong_disks.py` | The message no longer names the run. The halt and the version are still demanded |
+
+## Older changes
+
+| No. | Test | Verdict |
+|---|---|---|
+| E1 | The release's checker | Weaker. Later testers report purges while nodes run, power cuts and clock jumps, before the last fixes. Put back by one run on the final code with those, racks and full disks. Its excuses were not read |
+| E2 | `crash-all` lets uploads pass | Weaker: put back by calling `record_blank_folders` only if fewer than four members lack the file `unrecorded`. With four, two witnesses outlast the crash |
+| E3 | `repaired()` | Weaker: any full node excuses any open version. Put back by demanding that each node named in "node N lacks shards of an open version" is itself over 75% |
+| E4 | The third wipe | Restored from five nodes on. On four, the third rightly waits |
+| E5 | `stop_in_turn` | As strict as `repaired()`, because uploads pass only in its case. The edit of E3 covers it |
+| E6 | Late and retried ranks | As strict by the names, because ranks now meet, so none is late. Refused, killed, replaced and overtaken ranks each have a test, as do mixed tries |
+| E7 | `bad_links.py` | Weaker: `verify` may fail many times, and it starts repairs, so it can mend what it should report. Put back by waiting until `problems` is empty and all nodes are reachable, and then one `verify`. The case `pages` must now save in every staging |
+| E8 | `test_api.py` | As strict, because no demand changed, and `test_room_ahead.py` covers the default |
+| E9 | `test_borrowed.py` | As strict, because the held catalog makes sure that the change meets the sending. The right bytes are now demanded. For the guards, see above |
+| E10 | Commits in an outage | As strict, because the old tests demanded eviction unseen, which lost data. The wait for room and the node's stop moved to `test_room_ahead.py` |
+| E11 | Racks in the simulator | Restored. Each commit must survive the loss of any node, and of any rack where racks suffice |
+| E12 | Three disks in turn | Restored, by `test_an_open_version_outlives_three_disks_in_turn` |
+| E13 | Discarded versions, fences and late mounts | Restored for the last two. The first is as strict, because a refused backup revives nothing |
+| E14 | `tsan.supp` | As strict, because it names only two functions that free an exception, whose counts TSan cannot see. A real race inside them would be hidden |
+| E15 | Versions that may be abandoned | As strict, because only a version that may be unfit and has a successor is excused. One that surely is abandoned must be left out |
+| E16 | "Published before its data" | As strict, because the log must already have the version as pruned |
+| E17 | `test_hung_disks.py` | As strict, because the node must now also stop counting as slow, and must still take shards |
+| E18 | Three waits for health | As strict, because they only set the scene, and no demand changed |
+| E19 | `test_wrong_archive.py` | As strict, because a wrong node must still fail a drain, and the wrong archive must get no pack |
+| E20 | Slurm's IDs, and restores of two ranks | As strict, because both restores are still there, after the lists. `test_ranks.py` has four ranks and then two. Ranks that meet cannot go in turn |
+| E21 | Simulated ranks keep their contact | As strict, because no demand changed, and half of the tries still wait |
+| E22 | A recovered run with no owner | As strict, because a refusal still passes only if every version was unfit |
+| E23 | `test_edges.py` | As strict, because version 2 must still be unpersisted, and loses all its shards as before |
+| E24 | 5 s for 200 ms | As strict, because the missing rank never comes, and the message is the same |
+| E25 | One shared cluster for each file | As strict, because no test relied on another file's leftovers. The cluster does age less. CI's load was not judged |
+| E26 | Five small changes | As strict, because they set the scene. The lines of `again` have checks of their own |
+| E27 | Twelve deleted scripts | Weaker. Five are back, and four went as fixed. Put back by restoring `save-misses-unflushed-writes`, `upgrade-gives-up-a-rewritten-commit` and `twin-answers-an-old-file` from before 5ded4636, with lines in `bugs.toml` and the README. The twin must now copy the cluster's name. `caveats.md` still calls the first two open |
+
+## What was done
+
+The line for format 3 is back. The reader also named added tests that could fail by chance or pass for the wrong reason, and most of those were mended. The other "weaker" rows are still to do.
