@@ -236,7 +236,7 @@ void Coordinator::tell_events() {
 }
 
 void Coordinator::answer_all() {
-  const Plans plans{drain_, repair_, sweep_, strays_, turnover_, meetings_, readers_, admission_};
+  const Plans plans{drain_, repair_, sweep_, strays_, turnover_, meetings_, readers_, admission_, stand_ins_};
   const auto reply = [&](Ticket ticket, const Ask& ask, std::optional<Answer> given) {
     if (!given) given = answer(state_, versions_, plans, ticket, ask);
     if (!given) return;

@@ -21,6 +21,7 @@ class StandIns {
     // rule.
     if (check.call == 0) {
       check.call = state_.random();
+      check.began = state_.now;
       check.newest = state_.ledger.run(run).readable.rbegin()->first;
     }
     check.awaited.clear();
@@ -31,6 +32,11 @@ class StandIns {
     return check.awaited.empty();
   }
   void done(const std::string& run) { checks_.erase(run); }
+  /// Whether the run's rule has only just begun to wait for its checks.
+  bool prunes_soon(const std::string& run) const {
+    const auto check = checks_.find(run);
+    return check != checks_.end() && state_.now - check->second.began < query::ByTxn::longest_wait;
+  }
 
   std::set<std::string> take_checked_runs() {
     std::set<std::string> runs;
@@ -48,6 +54,7 @@ class StandIns {
     VersionId newest = 0;
     std::set<TxnId> awaited;
     std::set<TxnId> seen;  ///< Whole, or with a loss that is now in its record.
+    Millis began{0};
     Millis due{0};
   };
 
