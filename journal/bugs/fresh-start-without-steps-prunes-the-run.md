@@ -6,3 +6,4 @@
 - **Rejected:** sparing every version whose successor had not read it, which would end all pruning for a loop of `put`s. Sparing only the last of those, which a second fresh start defeats.
 - **Test:** `test_a_fresh_start_without_steps_prunes_no_longer_line` in test_reads_and_claims.py.
 - **Open:** the fresh start is still the restart point, so the script fails. Commands outside a batch job that give no `--job`, and versions from before 0.6.0, have no streak to protect them.
+- **A regression, mended:** the spared version filled a quota that just fitted the rule, so the new streak could never grow (`spared-streak-fills-the-quota`). Under a rule it now counts against no quota: `test_the_longer_line_fills_no_quota`.

@@ -5,3 +5,4 @@
 - **Fix:** a job that saves the folder into which it has restored goes back only by a restore into that folder.
 - **Test:** `Lines.OnlyARestoreIntoItsFolderAnswersARewind`.
 - **Open:** a run's first job has restored nothing, so its look equals going back through an input folder.
+- **A regression, mended:** a job that restored elsewhere and copied the files over was refused (`restore-and-copy-after-a-rewind-is-refused`). It passes if it made the rewind itself, or its step is below its abandoned one: `Lines.AStepThatHasGoneBackAnswersARewindToo`. Otherwise it looks like the plot, and must restore in place.

@@ -190,6 +190,19 @@ def test_a_fresh_start_without_steps_prunes_no_longer_line(shared: Cluster, run:
     assert kept() == [4]
 
 
+def test_the_longer_line_fills_no_quota(shared: Cluster, run: str, tmp_path: Path) -> None:
+    shared.run("quota", run, "--archive", "2500KiB")
+    for number, job in enumerate(["first"] * 3 + ["second"] * 2):
+        shared.run("save", run, "next", write(tmp_path, {"state": os.urandom(1 << 20)}), "--job", job)
+        if number == 0:
+            shared.run("retain", run, "--keep-last", 1)
+        shared.run("persist", run, "newest")
+        if number < 3:
+            wait_for("the rule",
+                     lambda: sum(one["state"] == "persisted" for one in shared.json("ls", run)) == 1)
+    shared.run("get", run, 3, "state")
+
+
 def test_a_refusal_names_who_has_the_token_now(shared: Cluster, run: str) -> None:
     put(shared, run, 1, 10, "--job", "job", *issue(shared, "ada", run))
     writer = start_rank(shared, run, 2, 0, 2, *issue(shared, "bob", run))

@@ -259,6 +259,16 @@ TEST_F(Lines, OnlyARestoreIntoItsFolderAnswersARewind) {
   save(6, 100, in_place);
 }
 
+TEST_F(Lines, AStepThatHasGoneBackAnswersARewindToo) {
+  const Saving in_place{.intent = {.folder = 1}};
+  restore(3, "second", 1);
+  save(4, 120, in_place);
+  rewind(5, 2);
+  restore(5, "second", 2);
+  save(6, 100, in_place);
+  EXPECT_EQ(shown(6).parent, 5);
+}
+
 TEST_F(Lines, ABranchContinuesWhatItRestoredWhateverItsStep) {
   restore(3);
   save(4, 10, branch);
