@@ -199,7 +199,7 @@ def test_the_longer_line_fills_no_quota(shared: Cluster, run: str, tmp_path: Pat
         shared.run("persist", run, "newest")
         if number < 3:
             wait_for("the rule",
-                     lambda: sum(one["state"] == "persisted" for one in shared.json("ls", run)) == 1)
+                     lambda: [one["state"] for one in shared.json("ls", run)].count("persisted") == 1)
     shared.run("get", run, 3, "state")
 
 
