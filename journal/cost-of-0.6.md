@@ -37,3 +37,9 @@ A tiny version is 1 to 2 ms slower in every pair. The cause has not been looked 
 Every pair is slower, by 1 to 17%. One stall of the stream is over twice as long in each run, and its cause has not been looked for.
 
 Not timed: the drain, the read before a restart point's eviction, `save --base`, `reuse`, borrowed memory, the mount, and reads into a device.
+
+## Threads
+
+A node has about three more. Two are the relay's own and the one that probes its peers. Four idle nodes had 358 and 361 before, and now have 372 to 378, counted as the test does.
+The manual's figure came to 376, so `test_idle_nodes_under_a_low_limit_give_their_extra_threads_back` failed once under TSan. The manual and the test now allow three more for each node, or 388.
+While one node still keeps its extra threads the count is over 400, so the test tells the two states apart as before.

@@ -8,6 +8,8 @@
 
 **Fix.** If the order comes while that doubt lasts, it does what a recovery does, by the same function: credentials wait for the owner, and rules spare the present versions. The command names them.
 It costs a `credential confirm` also where the disks were current, which the store cannot know.
-The next tester (a model) showed that we had left out the fences, so a job that had lost its run saved again. The order now ends all known jobs and their open versions too.
+The next tester (a model) showed that we had left out the fences, so a job that had lost its run saved again. That is open.
+We made the order end all known jobs too, and the tester's script passed. But it then refused every rightful job that had waited through the restore of an archive, as the script of an earlier bug showed, so we undid it.
+Nothing tells the two apart. A credential that waits can be confirmed, but a job that is refused is gone. The script is `older-archive-lets-a-fenced-job-save` in `tests/known_bugs`.
 
 **Test.** `test_old_disks_and_a_still_older_archive_vouch_for_nobody` in `tests/system/test_ended_access.py`.

@@ -111,7 +111,7 @@ def test_idle_nodes_under_a_low_limit_give_their_extra_threads_back(start: Start
     def threads() -> int:
         return sum(Path(f"/proc/{node.pid}/task").stat().st_nlink for node in cluster.started.values())
 
-    wait_for("no more threads than docs/reference/limits.md says that they need", lambda: threads() <= 4 * 94)
+    wait_for("no more threads than docs/reference/limits.md says that they need", lambda: threads() <= 4 * 97)
 
 
 @pytest.mark.parametrize("wrapper, limit", [

@@ -6,7 +6,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, wait_for
-from support import FULL, REFUSED, UNAVAILABLE, KiB, Start, copy_in_use, drain_held, info, put, start_put
+from support import (FULL, REFUSED, UNAVAILABLE, KiB, Start, copy_in_use, drain_held, info, job_of, put,
+                     start_put, succeed)
 
 NODES = range(4)
 WARNING = "would be lost with the buffer"
@@ -185,3 +186,12 @@ def test_a_new_catalog_does_not_confirm_a_change_that_the_last_one_took(cluster:
     cluster.up(code=None)
     cluster.run("recover", "--yes")
     assert revoke.finish(None).code != 0 or cluster.json("credential", "list")[0]["state"] == "revoked"
+
+
+def test_a_loop_of_marks_does_not_wait_for_each(cluster: Cluster) -> None:
+    with drain_held(cluster), job_of(cluster, "r", 1) as job:
+        put(cluster, "r", 1, KiB)
+        marks = [call for _ in range(100) for call in job.step("mark", version=1, mark="pinned")]
+        assert WARNING in cluster.run("mark", "r", 1, "pinned").err
+    succeed(marks)
+    assert marks[-1].end - marks[0].start < 100
