@@ -9,3 +9,5 @@
   4. A lease ran out while its rank only stood in line behind others.
 - **Fix.** See [the decision](../failover-under-load.md).
 - **Test.** `Election.*`, `Calls.AControlCallPassesTheThreadsOfAllClients`, `CrowdedHome.*`, and the first three of `OneFault.*`.
+
+**Still open.** `takeover-of-a-crowd-never-ends` had passed its one run after the fix. Run again on an idle machine, the failover ended after one term, but the version was aborted. The cause has not been looked for, and the script is back among the known bugs.
