@@ -1,5 +1,6 @@
 """What `stage` brings into the buffer is there, is found by readers, and is checked by `verify`."""
 
+import itertools
 import re
 from pathlib import Path
 
@@ -64,12 +65,27 @@ def test_an_heir_does_not_push_out_its_base(cluster: Cluster, archive: Path) -> 
     check(cluster, "r", 2, SIZE, "more-2")
 
 
-def test_a_chain_that_does_not_fit_is_refused(start: Start) -> None:
+@pytest.mark.parametrize("latency_ms", [0, 60])
+def test_a_chain_that_does_not_fit_is_refused(start: Start, latency_ms: int) -> None:
     cluster = start("--nodes", 4, "--capacity", "32MiB")
     put_cold(cluster, "r", 1, 4 * MiB)
     for version in range(2, 11):
         put_heir(cluster, version, 4 * MiB)
+    # Nodes that wait for a slow archive say so in the cluster's map, which then keeps changing.
+    cluster.set_archive(f"latency_ms={latency_ms}")
     cluster.run("stage", "r", 10, code=FULL)
+
+
+def test_nodes_that_restart_in_turn_do_not_make_the_buffer_full(start: Start) -> None:
+    cluster = start("--nodes", 5)
+    put_spread(cluster)
+    cluster.set_archive("rate=2000000")
+    stage = cluster.spawn("stage", "r", 1)
+    for node in itertools.takewhile(lambda _: stage.running, [*range(5)] * 2):
+        cluster.kill(node)
+        cluster.start_node(node)
+        cluster.wait_serving()
+    stage.finish()
 
 
 def test_copies_are_found_after_their_owners_have_changed(cluster: Cluster, archive: Path) -> None:

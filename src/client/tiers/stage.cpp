@@ -1,5 +1,6 @@
 // Moves a persisted version out of the buffer, or back in.
 #include <thread>
+#include <unordered_set>
 
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
@@ -10,22 +11,25 @@ namespace {
 
 // Each node's own window sets the pace, so it only needs enough orders never to run out.
 constexpr std::uint32_t orders_per_node = 128;
-constexpr int most_disturbed_passes = 30;
-constexpr int least_passes = 4;
+constexpr int most_crowded_passes = 3;
 
-/// Returns how many segments had to be fetched.
-std::uint64_t stage_lacking(Context& context, const commit::Record& record) {
+/// For each segment that had to be fetched, a hash of it and of the node that fetched it.
+using Fetches = std::vector<std::uint64_t>;
+
+Fetches stage_lacking(Context& context, const commit::Record& record) {
   Census census(context);
-  if (!record.base && census.holds_all_of(record.txn)) return 0;
+  if (!record.base && census.holds_all_of(record.txn)) return {};
   Owners owners(context);
-  std::uint64_t fetched = 0;
+  Fetches fetched;
   const auto start = [&](const format::SegmentRef& segment) -> Finish {
     const TxnId owner = segment.id.pack.txn;
     if (owners.find(owner) && (census.holds_all_of(owner) || (record.base && owners.unpersisted(owner))))
       return [] {};
-    return [&, segment, staged = call_owner<protocol::StageSegment>(context, segment)] {
+    const auto node = std::make_shared<NodeId>();
+    return [&, segment, node, staged = call_owner<protocol::StageSegment>(context, segment, node)] {
       Result<bool> lacked = staged();
-      if (lacked.ok()) return void(fetched += lacked.value() ? 1 : 0);
+      if (lacked.ok() && lacked.value()) fetched.push_back(mix(hash_of(segment.id) + *node));
+      if (lacked.ok()) return;
       const Status status = lacked.failure();
       if (status.code == Errc::not_found) check_not_pruned(context, record);
       if (status.code == Errc::not_found && owners.unpersisted(segment.id.pack.txn)) {
@@ -43,7 +47,7 @@ std::uint64_t stage_lacking(Context& context, const commit::Record& record) {
 }
 
 // Nodes let no staged copy wait for a slow eviction, so the order does.
-std::uint64_t stage_once_there_is_room(Context& context, const commit::Record& record) {
+Fetches stage_once_there_is_room(Context& context, const commit::Record& record) {
   const auto reads_back = [&] { return context.ask(commit::query::Health{}).health.reads_back; };
   for (int spare_tries = 1;; --spare_tries) {
     auto fetched = attempt([&] { return stage_lacking(context, record); });
@@ -75,20 +79,16 @@ void evict(Context& context, const commit::Record& record) {
 // A new copy can push out another part of the same version, so it ends only with a pass that fetches nothing.
 void stage(Context& context, const commit::Record& record) {
   context.session.require_cluster("staging");
-  std::uint64_t before = 0;
-  commit::MapStamp stamp = context.session.links.map()->stamp;
-  int calm_passes = 0;
-  for (int pass = 1; const std::uint64_t fetched = stage_once_there_is_room(context, record); ++pass) {
-    // A node that goes or comes changes the segments' owners, which then fetch them anew.
-    const commit::MapStamp earlier = std::exchange(stamp, context.session.links.map()->stamp);
-    calm_passes = stamp == earlier ? calm_passes + 1 : 0;
-    if (fetched < std::exchange(before, fetched)) continue;
-    if (calm_passes < least_passes && pass >= most_disturbed_passes) {
-      fail(Errc::unavailable,
-           "{} cannot be staged while nodes keep going and coming, or does not fit in the buffer",
-           commit::name_of(record));
-    }
-    if (calm_passes >= least_passes) {
+  // A node that goes or comes gives segments new owners, which fetch them anew. Only a node that fetches one
+  // twice has pushed it out.
+  std::unordered_set<std::uint64_t> earlier;
+  int crowded_passes = 0;
+  for (std::size_t before = stage_once_there_is_room(context, record).size(); before > 0;) {
+    const Fetches fetched = stage_once_there_is_room(context, record);
+    const std::size_t if_all_are_new = earlier.size() + fetched.size();
+    earlier.insert(fetched.begin(), fetched.end());
+    if (earlier.size() < if_all_are_new) ++crowded_passes;
+    if (fetched.size() >= std::exchange(before, fetched.size()) && crowded_passes >= most_crowded_passes) {
       fail(Errc::buffer_full,
            "{} cannot be staged: it does not fit in the buffer beside the unpersisted data",
            commit::name_of(record));

@@ -20,14 +20,15 @@ void for_segments(Context& context, const commit::Record& record,
 void check_not_pruned(Context& context, const commit::Record& record);
 
 /// Sends the request to the segment's owner, and when waited for, to others if that one cannot be reached.
-/// It also goes around a few that have no room.
+/// It also goes around a few that have no room. `asked` gets the node that was asked last.
 template <class Request>
-std::function<Result<typename Request::Reply>()> call_owner(Context& context,
-                                                            const format::SegmentRef& segment) {
+std::function<Result<typename Request::Reply>()> call_owner(
+    Context& context, const format::SegmentRef& segment,
+    const std::shared_ptr<NodeId>& asked = std::make_shared<NodeId>()) {
   Links& links = context.session.links;
-  const auto send = [&links, segment](std::uint32_t tries, Millis patience) {
-    return links.start(owner_of(links, segment.id, tries / 2), Lane::bulk_read, Request{segment, patience})
-        .share();
+  const auto send = [&links, segment, asked](std::uint32_t tries, Millis patience) {
+    *asked = owner_of(links, segment.id, tries / 2);
+    return links.start(*asked, Lane::bulk_read, Request{segment, patience}).share();
   };
   return [&context, send, first = send(0, context.options.timeout)] {
     Retry retry(context.patience());
