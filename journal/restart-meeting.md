@@ -89,8 +89,8 @@ Now a meeting aborts all its job's unfinished versions, and a command gets the j
 ## What is left
 
 - A pool's worker that restarted a rank earlier, and gets it back, aborts the save. It [looks like a replaced process](bugs/pool-keeps-an-old-restart.md).
-- Two live launches under one token and attempt can keep drawing until their deadline, or take each other's places. Either way they get one version or a refusal.
-- A refusal is kept only in memory. A rank that loses it in a failover waits out its deadline, and is told that the others did not come.
+- Two live launches under one token and attempt can keep drawing until their deadline, or take each other's places. Each meeting gets one version or a refusal, but if they pair crosswise around a commit, [one launch gets two](leads-history.md).
+- A refusal is kept only in memory. A rank that loses it in a failover waits out its deadline, and [learns only that the others may have been refused](bugs/old-verdicts-mislead.md).
 
 ## A second tester, on the first one's fixes
 

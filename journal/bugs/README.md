@@ -7,6 +7,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A `fit` mark gave an open version a parent that its job never had](fit-mark-gives-a-false-parent.md)
 - [A look at the newest version let a running job undo a `rewind`](look-undoes-a-rewind.md)
 - [`rm` did not see a batch job that had only called `open`](rm-misses-a-job-that-only-opens.md)
+- [`rm` deleted the run of a job that later ones had hidden](rm-forgets-a-running-job.md)
+- [After a failover, `rm` was refused for a restore that had ended](rm-after-a-failover-sees-a-restore.md)
+- [A late copy of an entry let an ousted batch job back in](late-entry-forgets-an-ousted-job.md)
+- [Two errors named the wrong cause](old-verdicts-mislead.md)
 - [In a run without steps, a rule pruned the real versions after a fresh start](fresh-start-without-steps-prunes-the-run.md)
 - [`abort` succeeded on a version that had committed](abort-succeeds-on-a-committed-version.md)
 - [A script that a task had submitted waited for ranks that did not exist](batch-script-counts-as-a-task.md)

@@ -13,3 +13,6 @@ We made the order end all known jobs too, and the tester's script passed. But it
 Nothing tells the two apart. A credential that waits can be confirmed, but a job that is refused is gone. The script is `older-archive-lets-a-fenced-job-save` in `tests/known_bugs`.
 
 **Test.** `test_old_disks_and_a_still_older_archive_vouch_for_nobody` in `tests/system/test_ended_access.py`.
+
+**Weighed for the fences, and not built:** letting the known jobs wait until they restore again or the owner confirms. They already wait for the owner: on a real cluster the old job's save exited 6 until `recover --older-archive`, and 0 after it.
+A second confirmation would know no more than the first, since both copies are from before the take-over, and equal those of a site where none happened. The script's operator confirms at once, so it would still fail.

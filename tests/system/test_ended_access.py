@@ -9,7 +9,8 @@ from pathlib import Path
 import pytest
 from faults.client import Client, Job
 from faults.cluster import Cluster, copy_tree, wait_for
-from support import REFUSED, UNAVAILABLE, KiB, Start, commit, content, put, start_rank, succeed, wait_state
+from support import (REFUSED, UNAVAILABLE, KiB, Start, commit, content, info, put, start_put, start_rank,
+                     succeed, wait_state)
 from test_cold_start import NODES, cluster, start_without_archive
 from test_security import issue
 from trees import restorers
@@ -33,6 +34,13 @@ def put_back(cluster: Cluster, old: list[Path]) -> None:
         cluster.roll_back(node, old[node])
 
 
+def saves_beside(cluster: Cluster, job: Job) -> bool:
+    """Whether another job saves into its run while it keeps trying in vain."""
+    other = start_put(cluster, job.run, 10, KiB)
+    wait_for("its end", lambda: not job.step("begin", version=3)[0].ok and not other.running)
+    return other.finish(None).code == 0
+
+
 def test_a_revoked_job_that_keeps_trying_loses_its_run(cluster: Cluster) -> None:
     ada = issue(cluster, "ada", "--access", "write", "--run", "r")
     with contextlib.closing(Job("r", "ada's", [Client(ada[1])])) as job:
@@ -40,13 +48,21 @@ def test_a_revoked_job_that_keeps_trying_loses_its_run(cluster: Cluster) -> None
         assert "live writer" in put(cluster, "r", 10, KiB, code=REFUSED).err
         cluster.run("credential", "revoke", "ada")
         wait_state(cluster, "r", 2, "aborted")
+        wait_for("another job to get the run", lambda: saves_beside(cluster, job), 60)
 
-        def saves_beside_it() -> bool:
-            other = cluster.spawn("put", "r", 10, f"data={ada[1]}")
-            wait_for("its end", lambda: not job.step("begin", version=3)[0].ok and not other.running)
-            return other.finish(None).code == 0
 
-        wait_for("another job to get the run", saves_beside_it, 60)
+def test_an_expired_job_that_keeps_trying_loses_its_run(cluster: Cluster) -> None:
+    for life in "5s", "20s", "80s":  # On a busy machine, it may expire before the job has begun.
+        ada = issue(cluster, life, "--access", "write", "--run", life, "--expires", life)
+        with contextlib.closing(Job(life, "ada's", [Client(ada[1])])) as job:
+            if not job.step("restart")[0].ok or not job.step("begin", version=2, deadline_ms=3600_000)[0].ok:
+                continue
+            wait_for("the expiry", lambda: listed(cluster)[life] == "expired", 200)
+            wait_for("the abort", lambda: not job.step("begin", version=3)[0].ok
+                     and info(cluster, life, 2)["state"] == "aborted")
+            wait_for("another job to get the run", lambda: saves_beside(cluster, job), 60)
+            return
+    pytest.fail("no job could begin")
 
 
 def test_nothing_outlasts_the_administrator_who_issued_it(cluster: Cluster) -> None:

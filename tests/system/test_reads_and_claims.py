@@ -312,3 +312,10 @@ def test_a_short_line_is_filled_up_with_abandoned_versions(shared: Cluster, run:
     shared.run("persist", run, "newest")
     shared.run("prune", run, "--keep-last", 3)
     assert steps(shared, run) == [200, 300, 1]
+
+
+def test_a_repeated_try_is_told_to_raise_its_attempt(shared: Cluster, run: str) -> None:
+    start_rank(shared, run, 1, 0, 2, "--deadline", "1s").finish(ABORTED)
+    assert "--attempt 1" in start_rank(shared, run, 1, 0, 2).finish(ABORTED).err
+    for rank in [start_rank(shared, run, 1, rank, 2, "--attempt", 1) for rank in (0, 1)]:
+        rank.finish()

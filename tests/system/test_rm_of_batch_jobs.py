@@ -5,7 +5,7 @@ import os
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, Command
+from faults.cluster import BIN, Cluster, Command, wait_for
 from support import INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, block, put
 from test_log import USER
 from trees import spawn
@@ -85,6 +85,34 @@ def test_a_program_need_only_have_opened_a_version(shared: Cluster, run: str, tm
     program.process.stdin.write(json.dumps(call).encode())
     program.finish()
     assert "SLURM_JOB_ID=7" in site.remove(REFUSED)
+
+
+@pytest.mark.parametrize("use", ["put", "restore", "get"])
+def test_the_job_need_not_be_a_recent_one(shared: Cluster, run: str, tmp_path: Path, use: str) -> None:
+    site = Site(shared, run, tmp_path, f'case "$*" in *--jobs=7) echo RUNNING {USER}; esac')
+    site.save(JOB if use == "put" else {})
+    site.save({})
+    if use != "put":
+        site.call(JOB, use, 1, tmp_path / "out" if use == "restore" else "state")
+    for job in ({"SLURM_JOB_ID": str(number)} for number in range(100, 116)):
+        if use == "put":
+            site.save(job)
+        elif use == "restore":
+            site.call(job, "ls", 2)
+    assert "SLURM_JOB_ID=7" in site.remove(REFUSED)
+
+
+def test_the_job_may_start_while_slurm_is_asked(shared: Cluster, run: str, tmp_path: Path) -> None:
+    restore = f"SLURM_JOB_ID=7 '{BIN}/cairn' restore {run} restart '{tmp_path}/out' >/dev/null 2>&1"
+    site = Site(shared, run, tmp_path, f'case "$*" in *--jobs=7) echo RUNNING {USER};; *) {restore}; esac')
+    site.save({"SLURM_JOB_ID": "8"})
+
+    def is_refused() -> bool:  # On a busy machine, `rm` may first give up on the slow answer.
+        removal = spawn(shared, "rm", run, "--all", "--yes", env=site.env).finish(None)
+        assert removal.code in (REFUSED, UNAVAILABLE)
+        return "still in Slurm's queue" in removal.err
+
+    wait_for("the refusal", is_refused)
 
 
 def test_a_job_of_any_scheduler_deletes_its_own_run(shared: Cluster, run: str, tmp_path: Path) -> None:

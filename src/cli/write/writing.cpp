@@ -56,7 +56,8 @@ std::string launch_advice(const Arguments& arguments) {
 }
 
 /// Adds that line to an error which a wrong count of ranks can cause.
-[[noreturn]] void fail_with_launch_advice(const Arguments& arguments, const Error& error) {
+[[noreturn]] void fail_with_launch_advice(const Arguments& arguments, const Error& error,
+                                          std::string_view more = "") {
   const auto says = [&](const char* words) { return std::strstr(error.what(), words) != nullptr; };
   // Nothing marks such processes as ranks, so the first has taken the version for its own.
   if ((says("IDs only rise") || says("has a live writer")) && arguments.declares("--ranks") &&
@@ -68,7 +69,7 @@ std::string launch_advice(const Arguments& arguments) {
         error.what());
   }
   const bool of_ranks = says("several ranks") || says("(never arrived)") || says("claimed rank");
-  fail(error.code(), "{}{}", error.what(), of_ranks ? launch_advice(arguments) : "");
+  fail(error.code(), "{}{}{}", error.what(), of_ranks ? launch_advice(arguments) : "", more);
 }
 
 /// Outside a batch job, only a token ties a command to the one before it.
@@ -88,7 +89,12 @@ Transaction begin_version(const Arguments& arguments, const Run& run, const Part
   return part.version ? run.begin(*part.version, part.me, part.options)
                       : run.begin_next(part.me, part.options);
 } catch (const Error& error) {
-  fail_with_launch_advice(arguments, error);
+  // A command does not know that it has tried before, and would get this old verdict for ever.
+  const bool ended = (error.code() == Errc::aborted || error.code() == Errc::buffer_full) &&
+                     (part.me.ranks > 1 || (part.version && arguments.has("--job")));
+  fail_with_launch_advice(
+      arguments, error,
+      ended ? fmt::format("\nTo write it again, give all ranks --attempt {}", part.me.attempt + 1) : "");
 }
 
 /// Ends the process if its version has ended and it does not notice, as when its input has stalled.

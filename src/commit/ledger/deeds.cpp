@@ -6,8 +6,6 @@
 namespace cairn::commit {
 namespace {
 
-constexpr std::size_t last_jobs = 16;
-
 std::string batch_job_in(const std::string& origin) { return is_batch_job(origin) ? origin : ""; }
 
 Deed saving_of(const Record& record) {
@@ -67,18 +65,13 @@ std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& n
   const auto add = [&](const Deed& deed) {
     if (jobs.insert(deed.by.batch_job).second) deeds.push_back(deed);
   };
-  for (auto tried = run.attempts.rbegin(); tried != run.attempts.rend() && deeds.size() < last_jobs;
+  for (auto tried = run.attempts.rbegin(); tried != run.attempts.rend() && deeds.size() < Deed::most_kept;
        ++tried) {
     if (const Record* record = committed_as(ledger, run, tried->first)) add(saving_of(*record));
   }
   add({"claimed", {}, "", run.record.holder});
-  const Record* point = restart_point(ledger, run);
-  const std::size_t writers = deeds.size();
   const auto add_reader = [&](const Start& start) {
-    const bool only_looked = !start.restores && start.no_version && start.looked;
-    if (point == nullptr || (!start.no_version && start.version >= original_of(ledger, *point).version) ||
-        (!only_looked && deeds.size() < writers + last_jobs))
-      add({"read", {}, "", {.user = start.user, .batch_job = batch_job_in(start.origin), .job = start.job}});
+    add({"read", {}, "", {.user = start.user, .batch_job = batch_job_in(start.origin), .job = start.job}});
   };
   std::ranges::for_each(run.starts | std::views::reverse, add_reader);
   std::ranges::for_each(run.more_starts | std::views::values | std::views::take(Deed::most_kept), add_reader);

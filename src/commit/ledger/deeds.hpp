@@ -15,8 +15,7 @@ Actor saver_of(const Ledger& ledger, const Report& report);
 
 /// The run's stored deeds and those of its last versions, oldest first.
 std::vector<Deed> deeds_of(const Ledger& ledger, const std::string& run);
-/// A deed of each batch job that may yet save into the run: its owner, the last that saved or started from
-/// it, and all that have read its restart point.
+/// A deed of each batch job that has saved, claimed or read the run. Any of them may still need it.
 std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& run);
 
 /// For a commit of which a recovery has only heard.

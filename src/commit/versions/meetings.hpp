@@ -37,6 +37,7 @@ class Meetings {
     std::map<std::uint32_t, std::vector<Request>> held;  ///< By rank. Any may be a late copy.
     MeetingId id = 0;
     Millis drawn{0};
+    bool has_drawn = false;
     RankBits came;                         ///< Since the draw, if there was one.
     std::string obstacle;                  ///< What it waits for, though all have named the ID.
     std::pair<MeetingId, Status> refused;  ///< The last, for a rank whose answer was lost.

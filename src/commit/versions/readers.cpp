@@ -17,6 +17,11 @@ void Readers::note(const query::Reading& reading) {
   reading.ended ? void(forget(noted)) : state_.ledger.set_being_read(reading.run, reading.txn, true);
 }
 
+bool Readers::are_in_doubt(const std::string& run) const {
+  const auto was_heard = [&](const auto& one) { return one.first.second != 0 && one.second.run == run; };
+  return !state_.ledger.run(run).being_read.empty() && std::ranges::none_of(readers_, was_heard);
+}
+
 void Readers::advance() {
   if (state_.now - checked_ < timing::node_silence) return;
   checked_ = state_.now;

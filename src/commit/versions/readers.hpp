@@ -10,6 +10,8 @@ class Readers {
   explicit Readers(CoordinatorState& state);
 
   void note(const query::Reading& reading);
+  /// Whether the run has readers, but only an earlier coordinator has heard them.
+  bool are_in_doubt(const std::string& run) const;
   /// Forgets those that have fallen silent. Call it in every step.
   void advance();
 

@@ -307,6 +307,19 @@ TEST_F(ThreeRanks, OneWhoseRefusalWasLostGetsItAgain) {
   EXPECT_THAT(all_got(), HasSubstr("every version of run \"run\" is unfit"));
 }
 
+TEST_F(ThreeRanks, OneWhoseRefusalWasLostInAFailoverIsToldThatAllHadCome) {
+  for (const VersionId version : {1, 2}) mark(version, true);
+  draw();
+  for (const std::uint32_t rank : {0, 1, 2}) hear(rank);
+  downward();
+  for (const std::uint32_t rank : {0, 2}) hear(rank);
+  answers.clear();
+  change_coordinator();
+  send(1);
+  wait(2 * deadline);
+  EXPECT_THAT(got(1), HasSubstr("may have been refused"));
+}
+
 TEST_F(ThreeRanks, NoAnswerLeavesBeforeTheRecordIsDurable) {
   draw();
   for (const std::uint32_t rank : {0, 1, 2}) hear(rank);
