@@ -1,5 +1,7 @@
 """The last good copy goes only after a look that could have seen the fault."""
 
+import re
+import shutil
 import time
 
 import pytest
@@ -98,6 +100,23 @@ def test_new_disks_in_turn_take_no_last_good_copy(cluster: Cluster) -> None:
         cluster.up()
         cluster.run("wait")
     check_alone(cluster, 1, 8 * MiB)
+
+
+def test_nor_do_they_if_each_node_keeps_another_disk(cluster: Cluster) -> None:
+    config = cluster.dir / "cluster.toml"
+    cluster.down()
+    config.write_text(re.sub(r'(?m)^folder = "(node-\d)"', r'\g<0>\ndisks = ["\1", "\1/second"]',
+                             config.read_text()))
+    cluster.up()
+    put_persisted(cluster, 1, 40 * MiB)
+    damage(largest(packs(cluster)))
+    for node in range(4):
+        cluster.stop(node)
+        shutil.rmtree(cluster.node_dir(node) / "second")
+        (cluster.node_dir(node) / "second").mkdir()
+        cluster.up()
+        cluster.run("wait")
+    check_alone(cluster, 1, 40 * MiB)
 
 
 def test_a_draining_restart_point_shares_the_loss_of_its_base(cluster: Cluster) -> None:

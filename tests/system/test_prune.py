@@ -89,6 +89,22 @@ def test_versions_that_have_just_lost_their_packs_replace_no_sound_ones(cluster:
         check(cluster, "r", version, 1000)
 
 
+def test_nor_does_one_among_many_that_stay(cluster: Cluster) -> None:
+    cluster.spawn("records", cluster.dir, "--versions", 100, program="scale_bench").finish()
+    cluster.run("persist", "records", 100)
+    before = set(archived_packs(cluster))
+    put(cluster, "records", 101, 1000, "--history", "trust", "--take-over", "--job", "later")
+    cluster.run("persist", "records", 101)
+    purged = set(archived_packs(cluster)) - before
+    put(cluster, "records", 102, 1000, "--job", "later")
+    cluster.run("persist", "records", 102)
+    cluster.run("evict", "records", 101)
+    for pack in purged:
+        pack.unlink()
+    cluster.run("prune", "records", "--keep-last", 100)
+    assert cluster.json("ls", "records")[0]["version"] == 2
+
+
 def test_a_prune_is_finished_after_every_node_crashed_during_it(cluster: Cluster) -> None:
     for version in range(1, 13):
         put(cluster, "r", version, MiB)

@@ -2,13 +2,15 @@
 
 from pathlib import Path
 
+import pytest
 from faults.cluster import wait_for
 from support import NOT_FOUND, UNAVAILABLE, KiB, MiB, Start, put
 
 NODES = range(5)
 
 
-def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start) -> None:
+@pytest.mark.parametrize("lost_again", [False, True])
+def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start, lost_again: bool) -> None:
     cluster = start("--nodes", len(NODES), "--capacity", "256MiB")
     cluster.set_archive("rate=30000")
     put(cluster, "r", 5, 16 * MiB, "--job", "the-writer")
@@ -18,11 +20,31 @@ def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start) -> None:
     cluster.set_archive("rate=0")
     cluster.up(code=None)
     assert "version 5 of" in cluster.run("recover", "--yes").err
-    for version in (4, 5):
+    if lost_again:
+        cluster.wipe(*NODES)
+        for node in NODES:
+            cluster.start_node(node)
+        cluster.wait_status("every node", lambda now: all(node["reachable"] for node in now["nodes"]))
+        cluster.run("recover", "--yes")
+    for version in (4, 5, 6):  # The archive would be the same if 6 had committed in the last moment.
         assert "up to version 5" in cluster.run("outcome", "r", version, "--job", "the-writer", code=1).err
-    cluster.run("outcome", "r", 6, "--job", "the-writer", code=NOT_FOUND)
     put(cluster, "r", 1, KiB, "--job", "another")
     cluster.run("outcome", "r", 1, "--job", "another")
+    cluster.run("outcome", "r", 6, "--job", "another", code=NOT_FOUND)
+
+
+def test_so_may_one_that_the_archive_had_not_heard_of(start: Start) -> None:
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB")
+    put(cluster, "r", 1, KiB, "--job", "the-writer")
+    cluster.run("persist", "r", 1)
+    cluster.set_archive("outage=1")
+    put(cluster, "r", 2, KiB, "--job", "the-writer")
+    cluster.wipe(*NODES)
+    cluster.set_archive("clear=1")
+    cluster.up(code=None)
+    cluster.run("recover", "--yes")
+    cluster.run("outcome", "r", 1, "--job", "the-writer")
+    assert "cannot tell" in cluster.run("outcome", "r", 2, "--job", "the-writer", code=1).err
 
 
 def test_a_deletion_that_is_undone_is_named(start: Start, tmp_path: Path) -> None:

@@ -8,6 +8,24 @@ namespace cairn {
 
 namespace query = commit::query;
 
+namespace {
+
+/// Checks the versions that stay, after the last that the plan has room to name.
+bool confirm_later(client::Context& context, const commit::Answer& plan, const char* refusal) {
+  bool whole = true;
+  for (query::Versions next{plan.records.back().run, plan.records.back().version};;) {
+    const std::vector<commit::Record> page = context.ask(next).records;
+    if (page.empty()) return whole;
+    next.after = page.back().version;
+    for (const commit::Record& record : page) {
+      if (!record.unfit && !std::ranges::binary_search(plan.prune.pruned, record.version))
+        whole &= client::confirm_fallback(context, record, commit::reads_nothing, refusal);
+    }
+  }
+}
+
+}  // namespace
+
 PruneReport Run::prune(const Retention& rule, bool dry_run) const {
   commit::check(rule);
   client::Context& context = *handle_->context;
@@ -20,6 +38,7 @@ PruneReport Run::prune(const Retention& rule, bool dry_run) const {
       for (std::size_t place = plan.records.size(); place-- > 0;)
         whole &= client::confirm_fallback(context, plan.records[place],
                                           place == 0 ? plan.reads_from : commit::reads_nothing, outcome);
+      if (plan.records.size() > commit::most_stand_ins_named) whole &= confirm_later(context, plan, outcome);
       if (!whole) continue;
       plan.prune =
           context.ask(query::Prune{name(), rule, std::move(plan.prune.pruned), from, plan.next_id}).prune;

@@ -9,11 +9,17 @@ namespace {
 constexpr std::size_t most_looks = 16;
 // It covers all that the buffer can hold, and goes on until this many in a row are whole.
 constexpr std::size_t whole_in_a_row = 64;
+// A failure is the version's own only if the archive has answered for all of the try.
+constexpr Millis longest_try = 30s;
 
 }  // namespace
 
 bool ArchiveReview::pending() const {
   return state_.ledger.cluster().log_lacks_records && (!versions_ || next_ < end_ || !looks_.empty());
+}
+
+bool ArchiveReview::fails() const {
+  return std::ranges::any_of(looks_, [](const auto& entry) { return entry.second.fails(); });
 }
 
 void ArchiveReview::restart() {
@@ -22,7 +28,8 @@ void ArchiveReview::restart() {
   next_ = end_ = 0;
 }
 
-void ArchiveReview::advance() {
+void ArchiveReview::advance(bool outage) {
+  if (outage) outage_at_ = state_.now;
   if (!pending()) return;
   if (!versions_) list_versions();
   for (auto entry = looks_.begin(); entry != looks_.end();) {
@@ -33,7 +40,9 @@ void ArchiveReview::advance() {
     if (record.loss) go_past(place);
     // Only an outage is waited out, so that one version cannot keep the log from being mended.
     const Status trouble = look.trouble();
-    const bool ended = done || !record.archived() || (!trouble.ok() && trouble.code != Errc::unavailable);
+    const bool hopeless = trouble.code != Errc::unavailable ||
+                          (look.stands_still(state_.now) && state_.now - outage_at_ > longest_try);
+    const bool ended = done || !record.archived() || (!trouble.ok() && hopeless);
     entry = ended ? looks_.erase(entry) : std::next(entry);
   }
   start_looks();

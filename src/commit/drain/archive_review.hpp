@@ -11,11 +11,12 @@ class ArchiveReview {
   explicit ArchiveReview(CoordinatorState& state) : state_(state) {}
 
   /// Starts and collects looks. Call it only once the catalog has been compared with the log.
-  void advance();
+  void advance(bool outage);
   /// Forgets what it has seen, which may have been in another archive.
   void restart();
   /// Whether some version has yet to be looked for.
   bool pending() const;
+  bool fails() const;
 
  private:
   void list_versions();
@@ -27,6 +28,7 @@ class ArchiveReview {
   std::size_t next_ = 0;
   std::size_t end_ = 0;  ///< The rest are left to the samples.
   std::map<std::size_t, Spread> looks_;
+  Millis outage_at_{0};
 };
 
 }  // namespace cairn::commit

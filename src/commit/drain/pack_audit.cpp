@@ -15,7 +15,7 @@ constexpr std::size_t most_sound = 32;
 constexpr Millis recent_for = 10s;
 // So many samples that fail are tried until they pass, and twice as many with those of restart points.
 constexpr std::size_t most_failing_samples = 8;
-constexpr Millis failing_sample_rest = 2s;
+constexpr Millis failing_rest = 2s;
 
 constexpr Millis usual_rest = 10s;
 constexpr Millis rest_after_loss = 1s;
@@ -25,8 +25,6 @@ constexpr std::size_t runs_per_round = 16;
 constexpr std::size_t versions_per_round = 16;
 constexpr std::uint64_t packs_per_sample = 1024;
 constexpr std::size_t most_suspects = 16;
-// After so many, nodes may go on restarting in turn, as they must in an outage.
-constexpr unsigned most_awaited_failures = 2;
 // A node that is down holds up a mend's verdict, and each try looks for every pack.
 constexpr Millis mend_rest_with_node_down = 5s;
 
@@ -135,16 +133,11 @@ std::vector<VersionId> PackAudit::may_prune(const std::string& run, const std::v
 void PackAudit::check_fallbacks() {
   just_whole_.clear();
   settled_.clear();
-  const auto settle = [this](const std::string& run, Doubt& doubt) {
-    if (state_.now < doubt.due) return false;
+  const auto settle = [this](const std::string& run, const Doubt& doubt) {
     if (const Record& fallback = state_.ledger.at(doubt.fallback); fallback.archived()) {
-      const std::optional<Status> checked =
-          outcome({.txn = fallback.txn, .call = doubt.call, .reads_from = doubt.reads_from});
-      if (!checked) return false;
-      doubt.due = state_.now + rest_after_loss;
-      if (checked->ok() || archive::in_cold_storage(*checked)) {
+      if (passes({.txn = fallback.txn, .call = doubt.call, .reads_from = doubt.reads_from})) {
         settled_.emplace(run, doubt);
-      } else if (fallback_of(state_.ledger, run) == &fallback) {
+      } else if (!keeps_failing(fallback.txn) || fallback_of(state_.ledger, run) == &fallback) {
         return false;
       }
     }
@@ -168,25 +161,36 @@ std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
   return outcome;
 }
 
+bool PackAudit::passes(const query::CheckArchived& query) {
+  if (!state_.ledger.at(query.txn).archived()) return true;
+  if (const auto checked = outcome(query)) return checked->ok() || archive::in_cold_storage(*checked);
+  requests_.at({query.txn, query.call}).patient = true;
+  if (is_idle(query.txn)) wanted_.insert(query.txn);
+  return false;
+}
+
 void PackAudit::describe(Health& health) const {
   describe_archive_losses(state_.ledger, health);
-  health.versions_awaiting_repair += std::ranges::count_if(
-      exposed_, [](const auto& entry) { return entry.second.failures < most_awaited_failures; });
+  // Nodes must be able to restart in turn in an outage.
+  health.versions_awaiting_repair +=
+      std::ranges::count_if(exposed_, [](const auto& entry) { return !entry.second.has_kept_failing; });
   std::size_t named = 0;
   for (const auto& [txn, check] : running_ | std::views::reverse) {
     if (!check.spread.fails()) continue;
     const Record& record = state_.ledger.at(txn);
     const Status trouble = check.spread.trouble();
-    health.archive_fails |= check.scope == Scope::borrowed && stands_still(txn);
+    health.archive_fails |= check.scope != Scope::sample && !check.mends && stands_still(txn);
     if (check.scope == Scope::sample) {
       if (trouble.code == Errc::unavailable && !check.spread.keeps_failing()) continue;
       health.problems.push_back(
           fmt::format("the archive does not show {}: {}", name_of(record), trouble.message));
       health.archive_fails |= check.spread.keeps_failing() && is_restart_point(state_.ledger, record);
     } else if (++named <= most_listed) {
-      health.problems.push_back(
-          fmt::format("{} cannot be {} yet, and is being retried; its last failure: {}", name_of(record),
-                      check.mends ? "drained again" : "checked for what it borrows", trouble.message));
+      const char* checked =
+          check.scope == Scope::whole ? "checked in the archive" : "checked for what it borrows";
+      health.problems.push_back(fmt::format("{} cannot be {} yet, and is being retried; its last failure: {}",
+                                            name_of(record), check.mends ? "drained again" : checked,
+                                            trouble.message));
     }
   }
 }
@@ -319,14 +323,8 @@ void PackAudit::check_exposed() {
         (point->base || point->times.decided < emptied_))
       exposed_[point->txn] = {state_.random()};
   }
-  const auto settle = [&](TxnId txn, Doubt& doubt) {
-    if (!ledger.at(txn).archived()) return true;
-    const auto checked = state_.now >= doubt.due ? outcome({.txn = txn, .call = doubt.call}) : std::nullopt;
-    if (checked && ++doubt.failures >= most_awaited_failures) doubt.due = state_.now + usual_rest;
-    return checked && (checked->ok() || archive::in_cold_storage(*checked));
-  };
-  for (auto entry = exposed_.begin(); entry != exposed_.end();)
-    entry = settle(entry->first, entry->second) ? exposed_.erase(entry) : std::next(entry);
+  for (auto& [txn, doubt] : exposed_) doubt.has_kept_failing |= keeps_failing(txn);
+  std::erase_if(exposed_, [this](const auto& entry) { return passes({entry.first, entry.second.call}); });
 }
 
 // Its own check may be long past, or not come until its drain begins.
@@ -388,8 +386,8 @@ void PackAudit::collect() {
   for (auto entry = running_.begin(); entry != running_.end();) {
     auto& [txn, check] = *entry;
     const Record& record = state_.ledger.at(txn);
-    const bool rests = check.scope == Scope::sample && check.spread.keeps_failing();
-    const Millis rest = check.mends ? mend_rest : rests ? failing_sample_rest : 0ms;
+    const bool rests = check.scope != Scope::borrowed && check.spread.keeps_failing();
+    const Millis rest = check.mends ? mend_rest : rests ? failing_rest : 0ms;
     bool ended = !record.readable();
     if (!ended && check.spread.advance(state_.tasks, state_.now, rest)) {
       conclude(record, check);
@@ -408,9 +406,9 @@ void PackAudit::collect() {
 bool PackAudit::goes_on(const Record& record, const Check& check) {
   if (check.scope == Scope::borrowed) return true;
   if (check.scope == Scope::whole) {
-    // A client asks again for as long as it cares.
-    answer(record.txn, check.spread.trouble());
-    return check.mends && record.draining_again();
+    // A client asks again for as long as it cares, and a new request needs a new check.
+    const bool awaited = answer(record.txn, check.spread.trouble()) && !wanted_.contains(record.txn);
+    return check.mends ? record.draining_again() : awaited;
   }
   const std::size_t most = most_failing_samples * (is_restart_point(state_.ledger, record) ? 2 : 1);
   if (failing_samples_ >= most || archive::in_cold_storage(check.spread.trouble())) return false;
@@ -449,12 +447,21 @@ void PackAudit::conclude(const Record& record, const Check& check) {
   record_findings(state_, record.txn, findings, check.mends);
 }
 
-void PackAudit::answer(TxnId txn, const Status& status) {
+bool PackAudit::answer(TxnId txn, const Status& status) {
+  const bool failed = !status.ok() && !archive::in_cold_storage(status);
+  bool awaited = false;
+  bool answered = false;
   for (auto& [key, request] : requests_for(txn)) {
     if (!request.started || request.outcome) continue;
+    if (failed && request.patient && state_.now - request.asked < least_outcome_life) {
+      awaited = true;
+      continue;
+    }
+    answered = true;
     request.outcome = status;
     request.good_until = state_.now + std::max(least_outcome_life, state_.now - request.began);
   }
+  return awaited && !answered;
 }
 
 }  // namespace cairn::commit

@@ -28,7 +28,9 @@ class PackAudit {
   /// Whether the packs that a committed version borrows have been checked, and any loss is in its record.
   /// Call it in every step, once the earlier versions of its lineage are in the archive.
   bool checked_borrowed(const Record& record);
-  /// Whether that check has long been failing.
+  /// Whether a check of it, other than a sample, has failed on two nodes in a row.
+  bool keeps_failing(TxnId txn) const { return !is_idle(txn) && running_.at(txn).spread.keeps_failing(); }
+  /// Whether its check has long been failing.
   bool stands_still(TxnId txn) const {
     return running_.contains(txn) && running_.at(txn).spread.stands_still(state_.now);
   }
@@ -42,6 +44,9 @@ class PackAudit {
   std::set<std::string> take_checked_runs() { return std::exchange(checked_runs_, {}); }
   /// How a check ended that began after the first such query, or empty if it has not yet.
   std::optional<Status> outcome(const query::CheckArchived& query);
+  /// Whether such a check has passed, or is needless. One that fails goes on as failing work does, for as
+  /// long as this is called in every step.
+  bool passes(const query::CheckArchived& query);
   bool samples_fail() const { return failing_samples_ > 0; }
   void describe(Health& health) const;
 
@@ -68,6 +73,7 @@ class PackAudit {
     Millis asked{0};
     Millis began{0};
     Millis good_until{0};  ///< The outcome is.
+    bool patient = false;  ///< A failure is no outcome for it.
   };
   struct Doubt {
     std::uint64_t call = 0;
@@ -76,8 +82,7 @@ class PackAudit {
     bool fresh = false;    ///< The fallback had just been.
     VersionId reads_from = reads_nothing;
     std::vector<VersionId> pruned;
-    Millis due{0};
-    unsigned failures = 0;
+    bool has_kept_failing = false;
   };
   using Requests = std::map<std::pair<TxnId, std::uint64_t>, Request>;
 
@@ -98,7 +103,8 @@ class PackAudit {
   void collect();
   void check_fallbacks();
   void conclude(const Record& record, const Check& check);
-  void answer(TxnId txn, const Status& status);
+  /// Returns whether the check serves patient requests and no others.
+  bool answer(TxnId txn, const Status& status);
 
   CoordinatorState& state_;
   std::map<TxnId, Check> running_;

@@ -19,8 +19,9 @@ std::optional<std::string> why_spared(const Ledger& ledger, const Record& record
 /// For a persisted version. It asks nothing more. `expired` is as in the record.
 void prune(CoordinatorState& state, const std::string& run, VersionId version, Millis expired = 0ms);
 
+constexpr std::size_t most_stand_ins_named = 64;
 /// What pruning the run by that rule would do now. Its records are the version that the run falls back on,
-/// and then others that take the place of the pruned.
+/// and then the oldest of the others that take the place of the pruned.
 Answer plan_prune(const Ledger& ledger, const query::PlanPrune& query, Millis date);
 /// Reports those of the planned versions that are pruned, now or from before.
 PruneReport prune_planned(CoordinatorState& state, const query::Prune& order, const Actor& by);

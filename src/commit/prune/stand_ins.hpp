@@ -8,13 +8,10 @@ namespace cairn::commit {
 
 class StandIns {
  public:
-  /// A rule prunes after every checkpoint, so it has only so many checked.
-  static constexpr std::size_t most_checked = 8;
-
   StandIns(CoordinatorState& state, PackAudit& audit) : state_(state), audit_(audit) {}
 
   /// Whether the run's stand-ins have been found whole since it was last `done`. If not, these are checked,
-  /// and take_checked_runs then gives the run.
+  /// and take_checked_runs then gives the run. It does so too if its `unshown` have changed.
   bool are_seen(const std::string& run, const std::vector<const Record*>& records) {
     Check& check = checks_[run];
     // Later ones are found whole as they are persisted. To wait for those too could starve a quick run's
@@ -32,6 +29,14 @@ class StandIns {
     return check.awaited.empty();
   }
   void done(const std::string& run) { checks_.erase(run); }
+  /// The stand-ins whose check keeps failing. It goes on until it passes, or until `forget`.
+  std::set<VersionId> unshown(const std::string& run) const {
+    std::set<VersionId> versions;
+    for (auto [entry, end] = failures_.equal_range(run); entry != end; ++entry)
+      versions.insert(state_.ledger.at(entry->second.txn).version);
+    return versions;
+  }
+  void forget(const std::string& run) { failures_.erase(run); }
   /// Whether the run's rule has only just begun to wait for its checks.
   bool prunes_soon(const std::string& run) const {
     const auto check = checks_.find(run);
@@ -41,13 +46,18 @@ class StandIns {
   std::set<std::string> take_checked_runs() {
     std::set<std::string> runs;
     for (auto& [run, check] : checks_) {
-      if (!check.awaited.empty() && state_.now >= check.due && collect(check)) runs.insert(run);
+      if (!check.awaited.empty() && collect(run, check)) runs.insert(run);
     }
+    std::erase_if(failures_, [&](const auto& entry) {
+      const bool passed = audit_.passes(entry.second);
+      if (passed) runs.insert(entry.first);
+      return passed;
+    });
     return runs;
   }
 
  private:
-  static constexpr Millis rest_after_failure = 1s;
+  static constexpr int most_at_once = 8;
 
   struct Check {
     std::uint64_t call = 0;
@@ -55,24 +65,28 @@ class StandIns {
     std::set<TxnId> awaited;
     std::set<TxnId> seen;  ///< Whole, or with a loss that is now in its record.
     Millis began{0};
-    Millis due{0};
   };
 
-  bool collect(Check& check) {
-    std::erase_if(check.awaited, [&](TxnId txn) {
-      const std::optional<Status> checked =
-          state_.ledger.at(txn).archived() ? audit_.outcome({txn, check.call}) : Status{};
-      if (!checked) return false;
-      if (checked->ok() || archive::in_cold_storage(*checked)) return check.seen.insert(txn), true;
-      check.due = state_.now + rest_after_failure;
-      return false;
-    });
+  bool collect(const std::string& run, Check& check) {
+    int running = 0;
+    for (auto txn = check.awaited.begin(); txn != check.awaited.end() && running < most_at_once;) {
+      if (const query::CheckArchived question{*txn, check.call}; audit_.passes(question)) {
+        check.seen.insert(*txn);
+      } else if (audit_.keeps_failing(*txn)) {
+        failures_.emplace(run, question);
+      } else {
+        ++running, ++txn;
+        continue;
+      }
+      txn = check.awaited.erase(txn);
+    }
     return check.awaited.empty();
   }
 
   CoordinatorState& state_;
   PackAudit& audit_;
   std::map<std::string, Check> checks_;
+  std::multimap<std::string, query::CheckArchived> failures_;
 };
 
 }  // namespace cairn::commit

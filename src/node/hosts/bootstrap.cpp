@@ -6,6 +6,7 @@
 #include "client/segments/open_index.hpp"
 #include "commit/ledger/ancestry.hpp"
 #include "commit/ledger/bootstrap.hpp"
+#include "commit/ledger/survivors.hpp"
 #include "format/entry.hpp"
 #include "node/identity/lineage.hpp"
 #include "node/identity/roll_call.hpp"
@@ -91,7 +92,7 @@ void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry,
     for (const Incarnation writer : remains.last_writers) {
       const auto news = archive::read_bulletin(*node.archive, listed, writer, patience);
       if (news && writer >= ledger.survivors().incarnation)
-        remains.bulletin = commit::parse_log_payload(news->entry.payload);
+        commit::add_bulletin(remains.bulletin, commit::parse_log_payload(news->entry.payload));
     }
   }
 

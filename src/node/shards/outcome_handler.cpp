@@ -175,7 +175,8 @@ commit::NodeFacts OutcomeHandler::facts() {
                           commit::notes_to_check(testimonies_),
                           damage_.committed};
   facts.wall = std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch());
-  if (capacity_bytes_ ? usage.capacity_bytes < *capacity_bytes_ : usage.txns.empty()) emptied_ = facts.wall;
+  if (capacity_bytes_ ? usage.capacity_bytes < *capacity_bytes_ : usage.txns.empty() || usage.has_empty_disk)
+    emptied_ = facts.wall;
   capacity_bytes_ = usage.capacity_bytes;
   facts.emptied = emptied_;
   facts.evicting = guard_.evicting();

@@ -185,13 +185,13 @@ TEST_F(PurgedLog, AnIdleClusterKeepsItsLastEntryYoung) {
   CoordinatorState state({}, Ledger(rig.catalog));
   LogRepair repair(state);
   state.now = 5h;
-  repair.advance();
+  repair.advance(false);
   EXPECT_FALSE(repair.wants_entry());
   state.now = 7h;
-  repair.advance();
+  repair.advance(false);
   EXPECT_TRUE(repair.wants_entry());
   repair.appended();
-  repair.advance();
+  repair.advance(false);
   EXPECT_FALSE(repair.wants_entry());
 }
 

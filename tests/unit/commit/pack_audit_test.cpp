@@ -335,5 +335,94 @@ TEST_F(LostPacks, MendsThatKeepFailingTakeTurnsAndHoldUpNoOther) {
   EXPECT_THAT(mends, testing::AllOf(testing::Gt(0), testing::Lt(500)));
 }
 
+/// The archive answers, but for the versions that are `failing`.
+class FailingPacks : public LostPacks {
+ protected:
+  FailingPacks() {
+    rig.sweep = [](const SweepTask&) { return TaskResult{}; };
+    look = [this](const CheckTask& task) {
+      const TxnId txn = task.portion.root.segment.id.pack.txn;
+      if (txn == purged) return TaskResult{.packs = {{{txn}}, false, true}};
+      return failing.contains(txn) ? TaskResult{failure(Errc::unavailable, "500")} : TaskResult{};
+    };
+  }
+
+  std::vector<VersionId> listed() {
+    std::vector<VersionId> ids;
+    for (const Record& record : rig.ask(query::Versions{"run"}).records) ids.push_back(record.version);
+    return ids;
+  }
+  void take_older_log() {
+    Ledger ledger(rig.catalog);
+    ClusterRecord cluster = ledger.cluster();
+    cluster.log_lacks_records = true;
+    ledger.save(cluster);
+    rig.store(ledger.take_changes());
+    rig.fail_over();
+  }
+  Health health() { return rig.ask(query::Health{}).health; }
+
+  std::set<TxnId> failing{txn_of(5)};
+  TxnId purged = TxnId::none;
+};
+
+TEST_F(FailingPacks, AKeptOneHoldsBackOnlyTheVersionThatItWouldReplace) {
+  serve(7);
+  rig.pass(1s);
+  rig.ask(query::SetRule{"run", {Retention{3}, 1}});
+  rig.pass(20s);
+  EXPECT_THAT(listed(), ElementsAre(4, 5, 6, 7));
+  EXPECT_TRUE(health().archive_fails);
+  EXPECT_THAT(health().problems, testing::Contains(testing::ContainsRegex("version 5 .*500")));
+  failing.clear();
+  rig.pass(10s);
+  EXPECT_THAT(listed(), ElementsAre(5, 6, 7));
+  EXPECT_FALSE(health().archive_fails);
+}
+
+TEST_F(FailingPacks, TheVersionThatStaysInItsPlaceIsLookedForToo) {
+  serve(7);
+  rig.pass(1s);
+  purged = txn_of(4);
+  rig.ask(query::SetRule{"run", {Retention{3}, 1}});
+  rig.pass(8s);
+  EXPECT_THAT(listed(), testing::AllOf(testing::Contains(3), testing::Not(testing::Contains(2))));
+}
+
+TEST_F(FailingPacks, ARuleLooksForEveryVersionThatItCounts) {
+  failing.clear();
+  serve(101);
+  rig.pass(1s);
+  purged = txn_of(90);
+  rig.ask(query::SetRule{"run", {Retention{99}, 1}});
+  rig.pass(8s);
+  EXPECT_EQ(listed().front(), 2);
+}
+
+TEST_F(FailingPacks, AClientHearsOfTheFailureWhileARuleWaits) {
+  serve(7);
+  rig.pass(1s);
+  rig.ask(query::SetRule{"run", {Retention{3}, 1}});
+  rig.pass(20s);
+  rig.ask(query::CheckArchived{txn_of(5), 1});
+  rig.pass(1s);
+  EXPECT_EQ(rig.ask(query::CheckArchived{txn_of(5), 1}).checked.value_or(Status{}).message, "500");
+}
+
+TEST_F(FailingPacks, OneKeepsNoOlderLogFromBeingMended) {
+  serve(7);
+  take_older_log();
+  rig.pass(60s);
+  EXPECT_FALSE(health().log.gap);
+}
+
+TEST_F(FailingPacks, AnOutageDoes) {
+  rig.sweep = [](const SweepTask&) { return TaskResult{failure(Errc::unavailable, "503")}; };
+  serve(7);
+  take_older_log();
+  rig.pass(120s);
+  EXPECT_TRUE(health().log.gap);
+}
+
 }  // namespace
 }  // namespace cairn::commit

@@ -87,6 +87,17 @@ TEST_F(KeepEvery, WhatStaysOnlyForAReaderCountsAgainstNoQuota) {
   EXPECT_EQ(begins(2), Status{}.code);
 }
 
+TEST_F(KeepEvery, NorDoesAnUnfitVersionAmongTheLast) {
+  load({Retention{2}, 1}, {1, 2, 3}, {2});
+  EXPECT_THAT(kept(), ElementsAre(1, 2, 3));
+  ask(query::SetQuota{{"run", {}, 3 * sample_record().totals.stored_bytes}});
+  Report writer = writer_of(1, 4);
+  writer.writing->options.history = History::trust;
+  report(0, writer);
+  settle();
+  EXPECT_EQ(verdicts.at(1).ending.message, "");
+}
+
 /// The run has gone back from step 100 to 60.
 class AfterAFork : public KeepEvery {
  protected:
