@@ -58,6 +58,22 @@ std::vector<std::pair<std::string, int>> entries_of(const Descriptor& opened,
   return entries;
 }
 
+/// A copy of an archive has the uploads that were under way, without the links that lead to them. So they go
+/// with their folder's last object. This reads no further than the first that is left.
+void remove_lone_uploads(const Descriptor& folder) {
+  const int own = ::openat(folder.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(::fdopendir(own), ::closedir);
+  if (!stream) return void(Descriptor(own));
+  std::vector<std::string> uploads;
+  // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has the stream.
+  while (const dirent* entry = ::readdir(stream.get())) {
+    const std::string_view leaf = entry->d_name;
+    if (!leaf.starts_with('.')) return;
+    if (leaf.starts_with(upload_prefix)) uploads.emplace_back(leaf);
+  }
+  for (const std::string& leaf : uploads) ::unlinkat(folder.get(), leaf.c_str(), 0);
+}
+
 /// GPFS is slow when many hosts change one folder.
 const std::string& own_uploads_folder() {
   static const std::string folder = [] {
@@ -231,6 +247,7 @@ void FileTree::remove(const std::vector<std::string>& names) const {
                 errno == EISDIR,
             "remove", path_, name);
     }
+    if (folder.starts_with(packs_prefix)) remove_lone_uploads(holder);
     sync(holder, folder);
     remove_if_empty(folder);
   }

@@ -5,7 +5,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster
-from support import REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, keep_unpersisted, put
+from support import REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, keep_unpersisted, members, put
 
 SMALL = ("--capacity", "256MiB")
 LATE = (3, 4, 5)
@@ -102,4 +102,16 @@ def test_nodes_that_have_never_served_need_no_word(start: Start, tmp_path: Path)
     for node in (5, 6, 7):
         cluster.start_node(node)
         cluster.wait_status("its start", lambda status: status["nodes"][node]["serving"])
+    cluster.wait_healthy()
+
+
+def test_so_does_an_administrator(start: Start, tmp_path: Path) -> None:
+    cluster, file = start("--nodes", 8, *SMALL), tmp_path / "ops.toml"
+    cluster.run("credential", "issue", "ops", "--access", "administer", "--output", file)
+    seats = members(cluster)
+    blank = sorted(range(8), key=lambda node: node in seats)[:3]
+    cluster.wipe(*blank)
+    start_nodes(cluster, *blank)
+    await_waiting(cluster, *blank)
+    cluster.run("recover", "--yes", "--config", file)
     cluster.wait_healthy()

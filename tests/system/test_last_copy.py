@@ -131,6 +131,19 @@ def test_a_draining_restart_point_shares_the_loss_of_its_base(cluster: Cluster) 
     wait_unhealthy(cluster, 2)
 
 
+def test_verify_goes_on_past_a_run_that_is_deleted_meanwhile(cluster: Cluster) -> None:
+    put_cold(cluster, "c", 1, MiB)
+    damage(largest(packs(cluster)))
+    put_cold(cluster, "a", 1, 16 * MiB)
+    put_cold(cluster, "b", 1, 100)
+    read = cluster.set_archive("stream_rate=300kB/s")["bytes_read"]
+    verify = cluster.spawn("verify")
+    wait_for("its first reads", lambda: bool(cluster.set_archive("rate=0")["bytes_read"] > read + 300_000))
+    cluster.run("rm", "b", "--all", "--yes")
+    cluster.set_archive("stream_rate=0")
+    assert 'run "c"' in verify.finish(1).err
+
+
 def test_verify_takes_no_silent_node_for_damage(cluster: Cluster) -> None:
     with drain_held(cluster):
         put(cluster, "r", 1, 32 * MiB)

@@ -41,7 +41,10 @@ void verify_all(const Arguments& arguments) {
   std::size_t failed = 0;
   for (const std::string& name : arguments.has("RUN") ? arguments.all("RUN") : store.runs()) {
     const Run run = store.run(name);
-    for (const VersionInfo& info : run.versions()) {
+    auto versions = attempt([&] { return run.versions(); });
+    // It has been deleted meanwhile.
+    if (versions.code() == Errc::not_found && !arguments.has("RUN")) continue;
+    for (const VersionInfo& info : versions.value()) {
       const bool lacks_packs = info.state == State::lost && info.times.persisted > 0ms;
       if (info.state != State::committed && info.state != State::persisted && !lacks_packs) continue;
       const Target target{run, info.version};

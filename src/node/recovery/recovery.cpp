@@ -7,6 +7,7 @@
 #include "archive/log.hpp"
 #include "archive/verdicts.hpp"
 #include "base/text.hpp"
+#include "client/cluster/recover.hpp"
 #include "commit/ledger/bootstrap.hpp"
 #include "commit/ledger/survivors.hpp"
 #include "node/identity/roll_call.hpp"
@@ -245,6 +246,8 @@ void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_
     }
   }
 
+  // The command's own file may not list them, and they cannot check its credential.
+  client::admit_blank_folders(node_.links());
   const client::Patience patience{catalog_wait, stop};
   lose_unreadable(node_, request.stopped, request.disks_gone, patience, done_.lost);
   const commit::Health health = node_.session.ask(query::Health{.losses = true}, patience).health;

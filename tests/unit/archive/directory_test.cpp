@@ -154,5 +154,14 @@ TEST_F(Directory, UnfinishedUploadsAreUnlistedAndOldOnesAreSwept) {
   EXPECT_TRUE(fs::exists(root / ".Uploads/live"));
 }
 
+TEST_F(Directory, ThoseThatACopyTookAlongGoWithTheirFoldersLastPack) {
+  archive->put("data/1/b", {}, patient);
+  write_file_durably(root / "data/1/.Upload-copied", "part");
+  archive->remove("data/1/a", patient);
+  EXPECT_TRUE(fs::exists(root / "data/1/.Upload-copied"));
+  archive->remove("data/1/b", patient);
+  EXPECT_FALSE(fs::exists(root / "data/1"));
+}
+
 }  // namespace
 }  // namespace cairn::archive::test
