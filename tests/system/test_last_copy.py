@@ -141,7 +141,7 @@ def test_verify_goes_on_past_a_run_that_is_deleted_meanwhile(cluster: Cluster) -
     wait_for("its first reads", lambda: bool(cluster.set_archive("rate=0")["bytes_read"] > read + 300_000))
     cluster.run("rm", "b", "--all", "--yes")
     cluster.set_archive("stream_rate=0")
-    assert 'run "c"' in verify.finish(1).err
+    assert "1 of the versions did not pass" in verify.finish(1).err
 
 
 def test_verify_takes_no_silent_node_for_damage(cluster: Cluster) -> None:
