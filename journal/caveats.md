@@ -130,7 +130,7 @@ refusal with its cause, or is the caller's part. "Open" means that it is in the 
 | W26 | Packs that stay; no command deletes a run | Yes | Limit. Open: `packs-of-a-lost-drain-stay` |
 | W27 | Fortran and IDs from 2^63 | Yes | Limit, refused with its cause |
 | W28 | `wait` misses a fresh loss; `retire` and upgrades | Not the first | [Fixed](bugs/wait-misses-a-fresh-loss.md). The rest costs time |
-| W29 | A dead or diverged member in an upgrade | Yes | The upgrade now waits for one that matters. Open: `upgrade-gives-up-a-rewritten-commit` |
+| W29 | A dead or diverged member in an upgrade | Yes | The upgrade now waits for one that matters. A rewritten commit gets a run of its own |
 | W30 | What was never run; live nodes count as down on capped links | The first | The second did not show in four runs of `bench/repair.sh` on 8 nodes. Its cause was never measured, and it was not tried on separate machines again |
 | W31 | Records stay; lists of over 400,000 versions | Yes | The lists are open. The rest is a limit |
 

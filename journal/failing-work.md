@@ -26,3 +26,8 @@ A check that is merely slow stops counting among the 8 of its kind after 10 s, b
 
 In a long outage the oldest versions of every run are started, so they all go side by side when it ends, and not four runs at a time.
 Sweeps keep their own turns as well, because those that are held back run no task that could fail.
+
+## The coordinator's own checks
+
+The checks of a rule's stand-ins, of its fallback and of exposed restart points each began anew after a failure, on a timer of their own. So none could keep failing, and `status` never saw them.
+They now ask through `PackAudit::passes`, which leaves the failing check to `Spread`. A client's request for the same version begins it again, since that needs a fresh answer.

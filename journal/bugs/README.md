@@ -238,6 +238,13 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## The archive, eviction and pruning
 
+- [One pack that answered 500 stopped a run at its quota](unreadable-kept-pack-stops-a-run-at-its-quota.md)
+- [A lost version among a rule's last stopped the run at its quota](purged-version-fills-the-archive-quota.md)
+- [A prune looked for only some of the versions that it kept](prune-looks-for-only-some.md)
+- [A copy of the archive kept half uploads for good](moved-archive-keeps-half-uploads.md)
+- [`verify` of all runs stopped at one that was deleted meanwhile](verify-stops-at-a-deleted-run.md)
+- [Hundreds of unreadable versions stop their run's drain (open)](many-unreadable-versions-stop-the-drain.md)
+- [A proxy that buffers whole uploads can stop the drain (open)](buffering-proxy-stops-large-packs.md)
 - [One pack that hung used up the threads for the whole archive](one-hung-pack-stops-the-whole-archive.md)
 - [A prune counted versions whose packs were gone](prune-counts-a-purged-version.md)
 - [Readers took a restart point's room, and the next checkpoint's](readers-take-a-restarts-room.md)
@@ -359,6 +366,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Recovery, backups and the catalog
 
+- [A second recovery denied a commit that the first had named as lost](repeated-recovery-denies-a-lost-commit.md)
+- [`outcome` denied the commits that the archive had not heard of](outcome-is-wrong-after-a-lost-backlog.md)
+- [`recover --older-archive` never ended while one pack answered 500](failing-pack-stops-the-older-archive.md)
+- [`recover` exited 0 and left nodes with new disks waiting](recover-leaves-added-nodes-waiting.md)
 - [A recovery forgot what it could not keep](recovery-forgets-what-it-cannot-keep.md)
 - [An open reader spliced a restored backup to the log that it had read](archive-reader-misses-a-restored-backup.md)
 - [A recovery let a batch job save that had been shut out](recovery-lets-an-ousted-batch-job-save.md)

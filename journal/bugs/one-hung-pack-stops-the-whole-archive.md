@@ -10,4 +10,4 @@
 
 **Test.** `APackThatHangsHoldsOnlyAFewThreads`. Only the script shows that the probes end.
 
-**Not covered.** Reads of hundreds of hung packs still end all reads and checks of packs on that node, until some return.
+**Not covered.** Reads of hundreds of hung packs still end all reads and checks of packs on that node, until some return. A stuck thread cannot be ended, so some bound must stay. A script would hold over 2,000 threads for minutes, so there is none.

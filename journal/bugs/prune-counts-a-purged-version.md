@@ -12,6 +12,6 @@
 
 **Cost.** A check of sizes for each such version, so a rule prunes a moment later. An error on one of them holds the prune back.
 
-**Not covered.** Only the oldest 64 are checked for `prune`, and 8 for a rule. The rest are left to the samples.
+**Later.** At first [only the oldest were checked](prune-looks-for-only-some.md), and [an error stopped the rule](unreadable-kept-pack-stops-a-run-at-its-quota.md).
 
 **A regression.** A rule now pruned a moment after `persist` had returned, not before, and `Base.ARuleKeepsPruningUntilItIsEnded` failed. The test is unchanged: `persist` waits up to 3 s for the rule's checks.

@@ -11,6 +11,6 @@ The tester suggested records in the state `lost`. We did not make those: a lost 
 
 The next tester (a model) found the first answer too sure: it said "had committed" of every attempt at that ID, and still denied the commits behind the 32 that the archive hears of. It now says that the records up to that version are lost.
 
-**Left.** The note is lost if all folders are lost again within seconds. A commit that the archive had not yet heard of still has no trace, and behind a very slow upload that can be the last 8 s of commits or more. The undone deletion's rule must be set again.
+**Left.** See [the note's loss](repeated-recovery-denies-a-lost-commit.md) and [commits that the archive had not heard of](outcome-is-wrong-after-a-lost-backlog.md). The undone deletion's rule must be set again.
 
 **Test.** `tests/system/test_recovery_notes.py`.

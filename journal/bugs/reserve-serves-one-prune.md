@@ -12,4 +12,4 @@
 
 **Rejected.** Sweeping on the catalog's word: a recovery would list versions without packs. A deletion as the entry: a recovery could not tell it from a purge. A reserve above the script's 1 MiB: a quota can be passed by any amount.
 
-**Not covered.** An archive that is further over its quota than the reserve needs an operator.
+**Not covered.** An archive that is further over its quota than the reserve needs an operator (`prune-over-quota-frees-nothing`).

@@ -9,3 +9,4 @@
 - **The way round.** Make the original unreachable, and give each cluster the secret that `cairn init` draws.
 - **Outcome.** The first, and a twin with a copy of the name, are [stated limits](../../docs/reference/promises.md#what-nothing-can-tell). A file with no name is now refused. A first trial refused only `client.toml`,
   but `cluster.toml` serves clients too, and a node without the name could serve nobody.
+- **Scripts.** Both are listed as open: `old-hosts-serve-beside-a-copy` and `twin-answers-with-a-copied-name`. The deleted `twin-answers-an-old-file` was run again, and passes.
