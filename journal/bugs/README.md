@@ -173,6 +173,11 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [The hooks of `cairn exec` differed from the real calls](exec-hooks-differ-from-real-calls.md)
 - [Under `cairn exec`, descriptors, memory and time grew as products](exec-resources-grow.md)
 - [Flags of `cairn exec` meant something else than they seemed to](exec-flags-mislead.md)
+- [Under `cairn exec`, closing a stream in memory could end a checkpoint](exec-trusts-a-memory-streams-descriptor.md)
+- [A restart under `cairn exec` mixed up files on two file systems](exec-mixes-up-two-file-systems.md)
+- [Under `cairn exec`, a failure did not count once the close had committed](exec-ignores-a-failure-after-the-close.md)
+- [Two calls did not find a file under `cairn exec`](exec-two-calls-miss-a-stub.md)
+- [Open bugs of `cairn exec` that only a guess or speed work would cure](exec-cannot-tell.md)
 
 ## Libraries and languages
 

@@ -7,3 +7,4 @@
 - **Test:** `test_a_checkpoint_that_is_deleted_as_bad_turns_unfit` in test_exec_rules.py.
 - **Limit:** a kill, or another rank's abort, within those 5 s leaves it fit.
 - **Second cases:** the job had restarted from it, or deleted two (`exec-revives-a-checkpoint-deleted-at-restart`). All versions after the newest that is left now turn unfit: `test_a_restart_may_delete_several_checkpoints_as_bad`.
+- **Script of the limit:** `exec-keeps-a-deleted-checkpoint-after-a-kill`.

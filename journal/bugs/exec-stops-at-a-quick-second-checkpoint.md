@@ -8,7 +8,7 @@
 
 | Correct | Loses data |
 |---|---|
-| Rank 0 writes `chk.1`, and after one barrier and under 2 s rank 1 writes `chk.2` | Ranks write `chk.0` and `chk.1` in turns, as one checkpoint |
+| Rank 0 writes `chk.1`, and after one barrier and under 2 s rank 1 writes `chk.2` (`exec-stops-two-quick-first-checkpoints`) | Ranks write `chk.0` and `chk.1` in turns, as one checkpoint |
 | A restart reads `chk.h5`, and not `chk.xmf`, which is the first `--match` and the end (`exec-refuses-old-order-of-match`) | CP2K starts afresh. It reads its wave function as a guess, and not its restart file, which is the first `--match` and the end |
 
 Sizes do not tell the second pair apart either, as the file that is read is the larger in both. Nor does an earlier restart's habit: the mistake is likeliest at the first.

@@ -15,7 +15,7 @@ run_exec_job "$PREFIX/bin/cairn" -rdynamic some_traps.c
 echo "== It defines only names of the C library and of MPI, and its copies only private ones"
 mapfile -t hosts < <(ldd view | grep -oE '/[^ ]*/lib(c|mpi)\.so[^ ]*')
 # Only MPICH has the calls of MPI 4.
-known=$(exported "${hosts[@]}" "$(cc -print-file-name=libmpich.so)")
+known=$({ exported "${hosts[@]}" && exported "$(cc -print-file-name=libmpich.so)" | grep -E '^P?MPI_'; } | sort -u)
 if exported "$PREFIX/lib/cairn/exec/libcairn-exec.so" | comm -23 - <(echo "$known") | grep .; then exit 1; fi
 if exported "$PREFIX"/lib/cairn/exec/cairn-* | comm -23 - <(exported "${hosts[@]}") | grep -vE "^(cairn_|$of_cpp)"; then
   exit 1

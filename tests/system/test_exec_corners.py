@@ -17,7 +17,7 @@ def run_case(site: Site, case: str, succeeds: bool = True) -> str:
     return site.exec(2, ["--match", "chk*", "--end", "done"], program, case, succeeds=succeeds)
 
 
-@pytest.mark.parametrize("case", ["relative_seek", "text_mode", "left_open", "any_thread"])
+@pytest.mark.parametrize("case", ["relative_seek", "text_mode", "left_open", "any_thread", "in_memory"])
 def test_a_stream_is_saved_as_written(shared: Cluster, run: str, tmp_path: Path, case: str) -> None:
     site = Site(shared, run, tmp_path / "job")
     run_case(site, case)

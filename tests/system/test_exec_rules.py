@@ -26,7 +26,7 @@ def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
     ("empty_probe", [1]), ("reopened_and_buffered", [1, 2]), ("read_and_buffered", [1, 3]),
     ("written_over_by_all", [1, 2]), ("reserved", [1]), ("seeks_in_a_shared_stream", [1]),
     ("keeps_errno", [1]), ("many_files", [1]), ("deleted_file_is_let_go", [1]),
-    ("barrier_in_unlike_threads", [1]), ("deletes_its_marker_first", [1]),
+    ("barrier_in_unlike_threads", [1]), ("deletes_its_marker_first", [1]), ("asks_about_its_path", [1]),
     ("reads_a_replaced_file", [1, 2]), ("holds_a_lock_file", [1]), ("writers_rotate", [1, 2])])
 def test_a_correct_program_is_saved(site: Site, tmp_path: Path, case: str, fit: list[int]) -> None:
     Site(site.cluster, site.run, tmp_path / "plain").launch(2, *CASES, case)
@@ -64,7 +64,8 @@ def test_nothing_commits_under_a_name_that_has_proved_temporary(site: Site) -> N
 
 
 @pytest.mark.parametrize(("case", "end", "words"), [
-    ("stays_open", "done", "ends a second checkpoint"), ("moved_by_a_child", "rename", "cannot rename")])
+    ("stays_open", "done", "ends a second checkpoint"), ("moved_by_a_child", "rename", "cannot rename"),
+    ("folder_moved_by_a_child", "rename", "another process has renamed")])
 def test_an_end_that_cannot_come_stops_the_job(site: Site, case: str, end: str, words: str) -> None:
     output = site.exec(2, ["--match", "chk*", "--end", end], *CASES, case, succeeds=False)
     assert words in output and "was given" not in output, output
@@ -228,6 +229,17 @@ def test_fewer_ranks_may_write_into_the_same_folder(site: Site) -> None:
     for ranks in 2, 1:
         site.exec(ranks, FLAGS, *CASES, "one_folder")
     assert site.fit() == [1, 2] and list(site.files(2)) == ["chk/0"]
+
+
+def test_a_restart_tells_files_on_two_file_systems_apart(site: Site, tmp_path: Path) -> None:
+    for name in "ab":
+        (tmp_path / name).write_text(name)
+    site.cluster.run("put", site.run, 1, f"a/chk={tmp_path}/a", f"b/chk={tmp_path}/b")
+    # New ones give out the same inode numbers.
+    mounts = 'mkdir a b && mount -t tmpfs none a && mount -t tmpfs none b && exec "$@"'
+    site.on_host = ["unshare", "-rm", "sh", "-c", mounts, "sh"]
+    flags = ["--match", "*/chk", "--end", "done"]
+    assert "['a', 'b']" in site.exec(1, flags, *CASES, "only_reads", "a/chk", "b/chk")
 
 
 def test_a_restart_opens_nothing_to_others(site: Site) -> None:

@@ -124,6 +124,15 @@ def test_a_closed_file_is_unfit_after_a_failure(site: Site, status: int, fit: li
     assert (site.saved(), site.fit(), site.code) == ([1, 2], fit, status)
 
 
+@pytest.mark.parametrize(("words", "fit"), [
+    ("half 1 ends", [1]), ("half 1 aborts", [1]), ("half 255", [1]), ("half 99 ends", [1, 2]),
+    ("half 1 meets ends", [1, 2]), ("whole 1 ends", [1, 2]), ("whole 1 aborts", [1, 2])])
+def test_a_failure_counts_though_the_close_has_committed(site: Site, words: str, fit: list[int]) -> None:
+    site.exec(2, ["--match", "chk*", "--end", "close"], *CASES, "closes_together_and_fails", *words.split(),
+              succeeds=False)
+    assert (site.saved(), site.fit()) == ([1, 2], fit)
+
+
 def test_the_watchers_wait_for_a_rename_that_has_come_before(site: Site) -> None:
     hold_until_saved(site, 2)
     site.exec(2, ["--match", "chk*", "--end", "chk.tmp/*"], *CASES, "renames_slowly")

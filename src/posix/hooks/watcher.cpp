@@ -120,8 +120,13 @@ std::optional<std::string> Watcher::save_before_exit(int status, Millis patience
       const bool is_unsaved =
           has_ended_checkpoint(job) || (status == 0 && (job.draft->has_bytes() || job.some_unsaved));
       const bool is_settled = !is_unsaved && (status != 0 || last_meeting_ > asked);
-      // Higher ones ask for the job to be requeued, as 75, 85 and 99 do.
-      const bool fails = status != 0 && (status < 64 || status == 255);
+      const bool fails = is_errors_status(status);
+      if (fails && may_be_cut_short(job, asked - least_quiet)) {
+        job.last.is_short = false;
+        is_saving_ = true;
+        job.last_commit.wait();
+        mark_cut_short(job.settings, *job.committed.last());
+      }
       job.failure = !fails                                          ? Failure::none
                     : call_.load() == std::string_view("MPI_Abort") ? Failure::aborts
                                                                     : Failure::exits;

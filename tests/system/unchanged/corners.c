@@ -27,6 +27,23 @@ static void patch_header(const char* mode) {
   MUST(fgetc(stream) == 's' && fclose(stream) == 0);
 }
 
+/* The C library does not set the descriptor of a stream in memory, so malloc may leave any number there. */
+static void use_streams_in_memory(void) {
+  static FILE* done = NULL;
+  done = fopen("done", "w");
+  FILE* own = open_own("w");
+  wchar_t* text = NULL;
+  size_t size = 0;
+  FILE* memory = open_wmemstream(&text, &size);
+  MUST(done && memory);
+  memory->_fileno = fileno(own);
+  MUST(fputwc(L'a', memory) == L'a' && fputs("half", own) >= 0 && fclose(own) == 0);
+  memory->_fileno = fileno(done);
+  MUST(fclose(memory) == 0);
+  free(text);
+  MPI_Barrier(MPI_COMM_WORLD);
+}
+
 static void* pass_barrier(void* unused) {
   MPI_Barrier(MPI_COMM_WORLD);
   return unused;
@@ -69,6 +86,7 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   const int large = strcmp(argv[1], "large_counts") == 0;
+  if (strcmp(argv[1], "in_memory") == 0) use_streams_in_memory();
   for (int step = 0; step < 2; ++step) {
     if (large) {
       if (rank == 0) remove("chk");

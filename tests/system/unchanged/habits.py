@@ -100,9 +100,11 @@ class Solver:
         WORLD.Barrier()
         if RANK == 0 and HABIT == "moves_by_child":
             self.do(os.system, f"mv chk.tmp chk.{self.step}")
-            time.sleep(1)  # The ranks look for such things at most once in a second.
         elif RANK == 0:
             self.do(os.rename, "chk.tmp", f"chk.{self.step}")
+        while HABIT == "moves_by_child":  # A slow look for such things puts off the next.
+            time.sleep(0.2)
+            WORLD.Barrier()
         if RANK == 0 and HABIT == "keeps_two" and self.step > 2:
             for other in range(WORLD.size):
                 self.do(os.unlink, f"chk.{self.step - 2}/{other}")

@@ -146,6 +146,18 @@ def moved_by_a_child() -> None:
 
 
 @case
+def folder_moved_by_a_child() -> None:
+    """The first look for such things is due after a second, and no earlier meeting can have used it up."""
+    if WORLD.rank == 0:
+        os.mkdir("chk.tmp")
+        Path("chk.tmp/0").write_text("whole")
+        os.system("mv chk.tmp chk.1")
+        time.sleep(1)
+    WORLD.Barrier()
+    got("no refusal")
+
+
+@case
 def deletes_its_marker_first() -> None:
     Path(f"chk.flow{WORLD.rank}").write_text("flow")
     if WORLD.rank == 0:
@@ -224,3 +236,11 @@ def writers_rotate() -> None:
             for name in "chk", "done":
                 Path(name).write_text(str(rank))
         WORLD.Barrier()
+
+
+@first_alone
+def asks_about_its_path() -> None:
+    Path("chk").write_text("whole")
+    assert os.pathconf("chk", "PC_LINK_MAX") == os.pathconf(".", "PC_LINK_MAX")
+    LIBC.canonicalize_file_name.restype = LIBC.realpath.restype = ctypes.c_char_p
+    assert LIBC.canonicalize_file_name(b"chk") == LIBC.realpath(b"chk", None) == os.getcwdb() + b"/chk"

@@ -167,3 +167,8 @@ def only_deletes() -> None:
     for name in sys.argv[2:]:
         got(Path(name, "state").read_text())
         shutil.rmtree(name)
+
+
+@case
+def only_reads() -> None:
+    got([Path(name).read_text() for name in sys.argv[2:]])

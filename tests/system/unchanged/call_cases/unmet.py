@@ -7,7 +7,9 @@ import time
 from functools import partial
 from pathlib import Path
 
-from call_cases.kit import CASES, LARGE, LIBC, WORLD, case, create, save
+from mpi4py import MPI
+
+from call_cases.kit import CASES, LARGE, LIBC, WORLD, case, create, open_together, save
 
 
 def compute(point: str) -> None:
@@ -209,6 +211,18 @@ def closes_half_and_aborts() -> None:
         WORLD.Barrier()
         Path("chk").write_text(text)
     WORLD.Abort(int(sys.argv[2]))
+
+
+@case
+def closes_together_and_fails() -> None:
+    second, status, *calls = sys.argv[2:]
+    for name, text in ("chk.1", "whole"), ("chk.2", second):
+        file = open_together(name)
+        file.Write_at_all(0, text.encode())
+        file.Close()
+    for call in calls:
+        WORLD.Barrier() if call == "meets" else MPI.Finalize() if call == "ends" else WORLD.Abort(int(status))
+    LIBC.exit(int(status))
 
 
 def leave(gives_sign: bool, writes: bool = True) -> None:
