@@ -176,6 +176,13 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Under `cairn exec`, closing a stream in memory could end a checkpoint](exec-trusts-a-memory-streams-descriptor.md)
 - [A restart under `cairn exec` mixed up files on two file systems](exec-mixes-up-two-file-systems.md)
 - [Under `cairn exec`, a failure did not count once the close had committed](exec-ignores-a-failure-after-the-close.md)
+- [Under `cairn exec`, a meeting split a checkpoint that threads were writing](exec-splits-a-checkpoint-of-background-writers.md)
+- [Under `cairn exec`, a restart on more ranks saved each wave as a version](exec-on-more-ranks-saves-each-wave.md)
+- [Under `cairn exec`, a deleted marker stayed in its version](exec-brings-back-the-unfinished-marker.md)
+- [Under `cairn exec`, a deleted backup was in a restart's way](exec-brings-back-a-deleted-backup.md)
+- [Under `cairn exec`, any `--restart` kept a first name](exec-restart-flag-keeps-the-temporary-name.md)
+- [`cairn exec` took `gold.rst` for a backup](exec-takes-gold-for-a-backup.md)
+- [Under `cairn exec`, a link can lead to the checkpoint before the restart point](exec-puts-back-the-link-of-the-checkpoint-before.md)
 - [Two calls did not find a file under `cairn exec`](exec-two-calls-miss-a-stub.md)
 - [Open bugs of `cairn exec` that only a guess or speed work would cure](exec-cannot-tell.md)
 

@@ -5,6 +5,6 @@ Testers (models) suspected these from the code or the manual. Each script shows 
 | Script | Cause | Why it is open |
 |---|---|---|
 | `exec-prune-takes-a-file-written-once` | A version holds only the files that are new | A mesh looks like an old checkpoint that the program keeps. Carrying both forward would let no prune free anything. It needs a new flag |
-| `exec-saves-each-threads-file-alone` | Each rename is a sign, and the next meeting commits | The calls are those of ranks that take turns to write whole checkpoints, which works in 0.5.0 |
+| `exec-saves-each-threads-file-alone` | Each rename is a sign, and the next meeting commits | At a first checkpoint, the calls are those of ranks that take turns to write whole checkpoints, which works in 0.5.0 |
 | `exec-reads-old-bytes-after-a-flag-file` | A rank posts its writes only before a call of MPI, a sync or a close | Any call could be a signal, so each write would have to go to the file system. MPI itself promises the new bytes only after `MPI_File_sync`. The next meeting stops the job |
 | `exec-reading-back-is-quadratic` | Each read scans all of the file's writes. 50,000 pairs took 4.0 s of CPU, and the first 12,500 took 0.4 s | An index of the writes is speed work |

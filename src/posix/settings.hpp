@@ -26,6 +26,7 @@ struct Settings {
   History history = History::check;
   bool take_over = false;
   Millis deadline{0};
+  bool tells_name = false;           ///< --restart has {name}.
   bool names_restart = false;        ///< The program's arguments depend on the restart point,
   std::optional<VersionId> restart;  ///< which was this one.
   std::uint32_t process = 0;         ///< The one that `cairn exec` became.

@@ -158,6 +158,36 @@ def test_a_checkpoint_that_is_deleted_as_bad_turns_unfit(site: Site, words: str,
     assert site.fit() == fit
 
 
+@pytest.mark.parametrize(("names", "left"), [("chk.2.busy", "chk.2"), ("chk.2.busy chk.2", "chk.1")])
+def test_a_deleted_marker_leaves_its_checkpoint(site: Site, names: str, left: str) -> None:
+    site.exec(1, FLAGS, *CASES, "marks_as_unfinished", *names.split())
+    assert site.files(site.fit()[-1]) == {left: b"whole"}
+
+
+def test_a_backup_that_was_deleted_is_in_no_renames_way(site: Site) -> None:
+    for _ in 1, 2, 3:
+        site.exec(1, FLAGS, *CASES, "deletes_its_backup_last")
+    assert site.files(3) == {"chk/in/state": b"3"}
+
+
+@pytest.mark.parametrize(("name", "flags"), [("gold.rst", []), ("state.rst", ["--restart", "resume"])])
+def test_a_checkpoint_gets_its_last_name(site: Site, name: str, flags: list[str]) -> None:
+    site.exec(1, ["--match", "*.rst", "--end", "close", *flags], *CASES, "renames_after_the_close", name)
+    assert site.files(site.fit()[-1]) == {name: b"whole"}
+
+
+def test_a_new_number_of_ranks_proves_the_end_again(site: Site) -> None:
+    flags = ["--match", "chk*", "--end", "rename"]
+    site.exec(1, flags, *CASES, "writes_one_rank_at_a_time")
+    assert "in turns" in site.exec(2, flags, *CASES, "writes_one_rank_at_a_time", succeeds=False)
+    assert site.fit() == [1, 2]
+
+
+def test_a_meeting_waits_for_the_threads_that_write(site: Site) -> None:
+    site.exec(2, ["--match", "chk*", "--end", "chk*"], *CASES, "writes_in_threads")
+    assert site.saved() == [1, 2] and sorted(site.files(2)) == ["chk.2.0", "chk.2.1"]
+
+
 def test_a_side_file_keeps_no_later_folder(site: Site) -> None:
     flags = [*FLAGS, "--also", "chk.*/info"]
     for _ in 1, 2:

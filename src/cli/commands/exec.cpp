@@ -29,16 +29,18 @@ posix::Settings exec_settings(const Arguments& arguments) {
         "give --end, for the sign that a checkpoint is whole: close, rename, or the name of the file that is "
         "closed last");
   }
-  posix::Settings settings{.config = std::filesystem::absolute(arguments.config_file()),
-                           .timeout = arguments.timeout().value_or(StoreOptions{}.timeout),
-                           .run = *arguments.text("RUN"),
-                           .home = std::filesystem::current_path(),
-                           .match = patterns_of(arguments, "--match"),
-                           .also = patterns_of(arguments, "--also"),
-                           .history = history_of(arguments),
-                           .take_over = arguments.has("--take-over"),
-                           .deadline = arguments.duration("--deadline", 1ms).value_or(std::chrono::hours(1)),
-                           .names_restart = arguments.has("--restart")};
+  posix::Settings settings{
+      .config = std::filesystem::absolute(arguments.config_file()),
+      .timeout = arguments.timeout().value_or(StoreOptions{}.timeout),
+      .run = *arguments.text("RUN"),
+      .home = std::filesystem::current_path(),
+      .match = patterns_of(arguments, "--match"),
+      .also = patterns_of(arguments, "--also"),
+      .history = history_of(arguments),
+      .take_over = arguments.has("--take-over"),
+      .deadline = arguments.duration("--deadline", 1ms).value_or(std::chrono::hours(1)),
+      .tells_name = arguments.text("--restart").value_or("").find("{name}") != std::string::npos,
+      .names_restart = arguments.has("--restart")};
   settings.end = *end == "close"    ? posix::End::close
                  : *end == "rename" ? posix::End::rename
                                     : posix::End::pattern;

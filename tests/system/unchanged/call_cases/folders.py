@@ -5,9 +5,10 @@ import shutil
 import signal
 import sys
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from call_cases.kit import WORLD, case, create, end, first_alone, got, save
+from call_cases.kit import WORLD, case, create, end, first_alone, got, open_together, save
 
 
 @first_alone
@@ -172,3 +173,49 @@ def only_deletes() -> None:
 @case
 def only_reads() -> None:
     got([Path(name).read_text() for name in sys.argv[2:]])
+
+
+@case
+def deletes_its_backup_last() -> None:
+    step = int(Path("chk/in/state").read_text()) if os.path.exists("chk") else 0
+    if step > 0:
+        os.rename("chk", "chk.old")
+    os.makedirs("chk/in")
+    save("chk/in/state", str(step + 1))
+    shutil.rmtree("chk.old", ignore_errors=True)
+
+
+@case
+def marks_as_unfinished() -> None:
+    save("chk.1")
+    Path("chk.2.busy").touch()
+    save("chk.2")
+    for name in sys.argv[2:]:
+        os.remove(name)
+
+
+@case
+def renames_after_the_close() -> None:
+    file = open_together("new.rst")
+    file.Write_at_all(0, b"whole")
+    file.Close()
+    os.rename("new.rst", sys.argv[2])
+
+
+@case
+def writes_one_rank_at_a_time() -> None:
+    first = len([file.read_text() for file in Path().glob("chk.*.0")]) + 1
+    WORLD.Barrier()
+    for step in first, first + 1:
+        for rank in range(WORLD.size):
+            write_and_rename(f"chk.{step}.{rank}") if rank == WORLD.rank else WORLD.Barrier()
+
+
+@case
+def writes_in_threads() -> None:
+    """The ranks meet between their files of the second checkpoint."""
+    with ThreadPoolExecutor() as pool:
+        for step, ranks in (1, [0, 1]), (2, [0]), (2, [1]):
+            if WORLD.rank in ranks:
+                pool.submit(Path(f"chk.{step}.{WORLD.rank}").write_text, "part").result()
+            WORLD.Barrier()
