@@ -180,6 +180,16 @@ def test_a_put_comes_after_the_named_stream_of_another_device(run: cairn.Run, dr
     assert (run.open(1).get("a") == 1).all()
 
 
+def test_a_put_comes_after_work_that_no_stream_has_yet(run: cairn.Run, driver: Driver) -> None:
+    class Jax(Standin):
+        def block_until_ready(self) -> None:
+            self.inside.fill(1)
+
+    with run.begin(1) as tx:
+        tx.put("a", Jax(driver.upload(np.zeros(10)).inside))
+    assert (run.open(1).get("a") == 1).all()
+
+
 def test_a_failed_copy_aborts(run: cairn.Run, driver: Driver) -> None:
     def raises(*_: object) -> None:
         raise KeyError("gone")

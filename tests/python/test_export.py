@@ -1,5 +1,6 @@
 """`cairn export`, read back by the real h5py and zarr."""
 
+import json
 import os
 import subprocess
 import sys
@@ -195,3 +196,13 @@ def test_links_and_empty_folders_become_groups(run: cairn.Run, tmp_path: Path, e
     blocks = opened(path)["blocks"]
     assert sorted(blocks) == ["latest", "plots"] and sorted(blocks["plots"]) == ["2d", "a"]
     assert blocks["latest"].attrs["cairn_link"] == "plots/a" and bytes(blocks["plots/a"][:]) == b"a"
+
+
+def test_attributes_that_a_format_cannot_hold(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    with run.begin(1, time=np.nan, attributes={"": "unnamed"}) as tx:
+        tx.put("x", b"x")
+    cairn.export(run.open(1), path := tmp_path / f"out.{ending}")
+    attributes = dict(opened(path).attrs)
+    assert attributes["%"] == "unnamed" and np.isnan(float(attributes["cairn_time"]))
+    if ending == "zarr":
+        json.loads((path / ".zattrs").read_text(), parse_constant=pytest.fail)

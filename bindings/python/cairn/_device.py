@@ -67,6 +67,7 @@ def locate(values: Any) -> tuple[Any, Copy | None]:
         return np.empty(fields["shape"], fields["typestr"]), None
     strides = interface.get("strides")
     fields.update(data=tuple(interface["data"]), strides=strides and tuple(strides))
+    getattr(tensor, "block_until_ready", bool)()  # JAX may not yet have given its work to any stream.
     if isinstance(values, OnDevice):
         copy = values.copy
     elif hasattr(values, "__dlpack_device__") and values.__dlpack_device__()[0] not in _CUDA_KINDS:

@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
 from functools import partial
 from itertools import chain, islice, pairwise, product
-from math import prod
+from math import isfinite, prod
 from pathlib import Path
 from typing import Any, Literal
 
@@ -108,6 +108,8 @@ class _Zarr:
         self._open = zarr.open_array
         self._axes = AxisNames()
         self._root = zarr.open_group(mode="w", **self._options)
+        if not isfinite(time := attributes.get("cairn_time", 0)):  # JSON has no such number.
+            attributes["cairn_time"] = str(time)
         self._root.attrs.update(attributes)
 
     def create(self, name: str, bounds: Box, dtype: np.dtype[Any], tile: tuple[int, ...], fill: Any,
@@ -243,7 +245,7 @@ def _write_links_and_folders(output: _Output, version: Version, prefix: str) -> 
 def _attributes(version: Version) -> dict[str, Any]:
     info = version.info
     own = {"run": _text(version._origin.run), "version": info.version, "step": info.step, "time": info.time}
-    return ({_text(name): _text(value) for name, value in info.attributes.items()}
+    return ({_text(name) or "%": _text(value) for name, value in info.attributes.items()}
             | {f"cairn_{name}": value for name, value in own.items() if value is not None})
 
 

@@ -28,8 +28,32 @@ _Item = TypeVar("_Item")
 _Field = tuple[str, str]
 
 
+class _Covering:
+    """For yt's covering grids, which take every ratio to be 2."""
+
+    _skip_add = True  # Other datasets keep yt's own classes.
+    _min_level = 0  # yt's search for a finer level to start from has too narrow a margin.
+
+    def _setup_data_source(self: Any, *state: Any) -> None:
+        super()._setup_data_source(*state)  # type: ignore[misc]
+        source = state[0].data_source if state else self._data_source
+        source.uncounted_refinements = self.ds.level_offsets.take(source.max_level, mode="clip")
+
+    def _update_level_state(self: Any, state: Any) -> None:
+        """yt interpolates as if a coarse cell's centre were one fine cell from its edge."""
+        if state.current_level < self.level:
+            ratio = self.ds.relative_refinement(state.current_level, state.current_level + 1)
+            state.global_startindex = state.global_startindex + 0.5 - 1 / ratio
+        super()._update_level_state(state)  # type: ignore[misc]
+
+
+class _Grid(BoxlibGrid):  # type: ignore[misc]
+    def select_ires(self, source: Any) -> Any:
+        return super().select_ires(source) - getattr(source, "uncounted_refinements", 0)
+
+
 class _Index(GridIndex):  # type: ignore[misc]
-    grid = BoxlibGrid
+    grid = _Grid
     raw_fields = ()
 
     def __init__(self, ds: Any, dataset_type: str):
@@ -183,6 +207,10 @@ class CairnDataset(Dataset):  # type: ignore[misc]
         if [self.refine_by ** power for power in powers] != saved.ratios:
             raise Invalid(f"yt needs ratios that are powers of the least, not {saved.ratios}")
         self.level_offsets = np.cumsum([0] + [power - 1 for power in powers])
+
+    def _add_object_class(self, name: str, base: type) -> None:
+        covers = name in ("covering_grid", "smoothed_covering_grid") and set(self.saved.ratios) - {2}
+        super()._add_object_class(name, type(base.__name__, (_Covering, base), {}) if covers else base)
 
     def relative_refinement(self, coarse: int, fine: int) -> Any:
         offsets = self.level_offsets.take([coarse, fine], mode="clip").tolist()
