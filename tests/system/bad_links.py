@@ -39,12 +39,14 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
     for writer in writers:
         writer.finish()
     assert cluster.run("get", "r", 1, keys[-1][-1]).out == data and not cluster.crashes()
-    assert json.loads(cluster.run("verify", "r", 1, "--json", code=None).out)["unreadable_segments"] == 0
+    verified = cluster.run("verify", "r", 1, "--json", code=None)
+    if "can be read, but some of its shards could not be checked" not in verified.err:
+        assert json.loads(verified.out)["unreadable_segments"] == 0
     # Only now can the node get its larger shards.
     for host in hosts:
         configure([*cluster.on_host(host), "/usr/sbin/nft", "-f", "-"], "delete table ip lossy\n")
     cluster.wait_healthy()
-    # A shard counts as bad while the connection to it is still down.
+    # A shard cannot be checked while the connection to it is still down.
     wait_for("every shard to answer", lambda: cluster.run("verify", "r", 1, code=None).code == 0)
     logs = "".join(log.read_text() for log in cluster.dir.glob("logs/node-*.log"))
     if "could not store it: too few nodes took" in logs:

@@ -6,8 +6,8 @@ import time
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (REFUSED, MiB, Start, block, check, content, damage, drain_held, info,
-                     largest, put, put_cold, start_rank, wait_state)
+from support import (REFUSED, UNAVAILABLE, MiB, Start, block, check, content, damage, drain_held, info,
+                     largest, node_statuses, put, put_cold, start_rank, wait_state)
 from test_lost_packs import FLAGS, Folder, alone, check_alone, delete, packs, put_persisted, wait_unhealthy
 
 
@@ -153,6 +153,15 @@ def test_verify_takes_no_silent_node_for_damage(cluster: Cluster) -> None:
             verify = cluster.spawn("verify", "r", 1)
             time.sleep(6)
         verify.finish()
+
+
+def test_verify_gives_no_verdict_on_the_shards_of_a_node_that_stays_away(start: Start) -> None:
+    cluster = start(*FLAGS, "--replace-after", "1h")
+    with drain_held(cluster):
+        put(cluster, "r", 1, 32 * MiB)
+        cluster.run("wait")
+        cluster.kill(max(node_statuses(cluster), key=lambda node: int(node["used_bytes"]))["node"])
+        assert "could not be checked" in cluster.run("verify", "r", 1, code=UNAVAILABLE).err
 
 
 def test_nodes_that_retire_take_no_last_good_copy_with_them(start: Start) -> None:

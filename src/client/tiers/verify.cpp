@@ -11,11 +11,16 @@ namespace {
 
 constexpr Millis longest_silence = 15s;
 
+bool whole(const VerifyReport& report) {
+  return report.bad_shards + report.bad_archive_segments + report.unreadable_segments == 0;
+}
+
 struct Verifier {
   Context& context;
   Owners owners{context};
   VerifyReport report;
   std::map<TxnId, std::uint64_t> missing;  ///< Shards, by the version that wrote them.
+  std::map<TxnId, Status> unchecked;       ///< Why some of those that a version wrote could not be read.
   std::optional<Instant> waits_until;
 
   Finish start(const format::SegmentRef& segment) {
@@ -28,7 +33,7 @@ struct Verifier {
 
   void finish(const format::SegmentRef& segment, protocol::ShardCounts shards,
               const std::function<Status()>& archived) {
-    // A node that pauses is waited for. One that stays silent gives no shards, which the report must show.
+    // A node that pauses is waited for.
     while (!archived && shards.bad == 0 && !shards.doubt.ok()) {
       if (!waits_until) waits_until = after(std::min(context.patience().timeout / 2, longest_silence));
       if (Clock::now() >= *waits_until) break;
@@ -37,7 +42,11 @@ struct Verifier {
     }
     ++report.segments;
     report.bad_shards += shards.bad;
-    if (shards.missing > 0) missing[segment.id.pack.txn] += shards.missing;
+    if (!shards.doubt.ok()) {
+      unchecked[segment.id.pack.txn] = shards.doubt;
+    } else if (shards.missing > 0) {
+      missing[segment.id.pack.txn] += shards.missing;
+    }
     const Status copy = archived ? archived() : Status{Errc::not_found};
     if (!copy.ok() && !surely_gone(copy.code)) raise(copy);
     if (archived && !copy.ok()) ++report.bad_archive_segments;
@@ -79,6 +88,12 @@ VerifyReport verify_tiers(Context& context, const commit::Record& record) {
   for (const auto& [owner, missing] : verifier.missing) {
     if (now.unpersisted(owner)) verifier.report.bad_shards += missing;
   }
+  // Silence is no damage, and no proof that there is none.
+  for (const auto& [owner, why] : verifier.unchecked) {
+    if (!whole(verifier.report) || !now.unpersisted(owner)) continue;
+    fail(Errc::unavailable, "every byte of {} can be read, but some of its shards could not be checked: {}",
+         commit::name_of(record), why.message);
+  }
   return verifier.report;
 }
 
@@ -99,8 +114,7 @@ VerifyReport verify(Context& context, const commit::Record& record) {
   // can.
   if (!context.session.archive && (report.bad_archive_segments > 0 || record.loss))
     context.ask(commit::query::CheckArchived{record.txn, random_u64(), true});
-  const bool whole = report.bad_shards + report.bad_archive_segments + report.unreadable_segments == 0;
-  if (whole && record.state == State::persisted) verify_log(context, record);
+  if (whole(report) && record.state == State::persisted) verify_log(context, record);
   return report;
 }
 
