@@ -71,6 +71,7 @@ std::string follow(Meeting& meeting) {
 }  // namespace
 
 std::string meet_in_folder(Meeting& meeting, const std::string& wanted) {
+  meeting.in_folder = true;
   return meeting.rank == 0 ? lead(meeting, wanted) : follow(meeting);
 }
 

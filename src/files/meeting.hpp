@@ -16,6 +16,7 @@ struct Meeting {
   std::uint32_t rank = 0;              ///< Among these.
   std::optional<std::uint32_t> ranks;  ///< Empty if the launcher does not say.
   Millis deadline{};
+  bool in_folder = false;  ///< They have met in the staging folder.
 
   std::string staging_name() const { return std::string(staging_prefix) + name; }
   std::string record_name() const { return std::string(record_prefix) + name; }

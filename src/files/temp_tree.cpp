@@ -41,7 +41,11 @@ void require_unbroken(const Folder& folder, std::string_view staging = "") {
 }
 
 Folder staging_of(Meeting& meeting) {
-  meeting.target.make_folder(meeting.staging_name());
+  if (!meeting.in_folder) {
+    meeting.target.make_folder(meeting.staging_name());
+  } else if (!meeting.target.status(meeting.staging_name())) {
+    raise(overtaken());
+  }
   return meeting.target.below(meeting.staging_name());
 }
 

@@ -1,6 +1,7 @@
 // Preloaded into a program, this stops it with SIGSTOP before it first renames or removes a file called
 // $STOP_AT_NAME, creates a folder whose path has $STOP_AT_FOLDER in it, or asks for its rights to the name
 // $STOP_AT_ACCESS. A rename to or from the folder $OTHER_QUOTA, or of that folder, fails with EXDEV.
+// It also stops after it has first read a link called $STOP_AFTER_LINK.
 #include <dlfcn.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -62,4 +63,11 @@ extern "C" int mkdirat(int folder, const char* name, mode_t mode) {
 extern "C" int faccessat(int folder, const char* name, int mode, int flags) {
   stop_if_due(name, "STOP_AT_ACCESS");
   return reinterpret_cast<decltype(faccessat)*>(dlsym(RTLD_NEXT, "faccessat"))(folder, name, mode, flags);
+}
+
+extern "C" ssize_t readlinkat(int folder, const char* name, char* text, std::size_t size) {
+  const ssize_t got =
+      reinterpret_cast<decltype(readlinkat)*>(dlsym(RTLD_NEXT, "readlinkat"))(folder, name, text, size);
+  if (got > 0) stop_if_due(name, "STOP_AFTER_LINK");
+  return got;
 }

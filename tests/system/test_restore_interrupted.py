@@ -189,6 +189,23 @@ def test_ranks_that_wake_after_their_meeting_leave_what_came_since(shared: Clust
         ranks[1].kill()
 
 
+def test_ranks_that_wake_after_they_met_in_the_folder_leave_a_later_restore(shared: Cluster, run: str,
+                                                                            tmp_path: Path) -> None:
+    trees = save_versions(shared, run, tmp_path)
+    shared.run("persist", run, 1)
+    target = tmp_path / "target"
+    ranks = [restorer(shared, rank, run, 1, target, "--archive", shared.dir / "cluster.toml",
+                      env=preloading("bad_renames") | {"STOP_AFTER_LINK": "verdict"}) for rank in (0, 1)]
+    for rank in ranks:
+        await_stop(rank)
+    cairn(shared, "restore", run, 2, target)
+    for rank in ranks:
+        rank.process.send_signal(signal.SIGCONT)
+    for rank in ranks:
+        rank.finish(REFUSED)
+    assert describe(target) == describe(trees[1])
+
+
 @pytest.mark.parametrize("changed, sees", [("a", 0), ("b", 1), ("c", 0)])
 @pytest.mark.parametrize("other_at", [MET, FILLED])
 def test_a_rank_whose_files_are_unchanged_is_called_off_too(shared: Cluster, run: str, tmp_path: Path,
