@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command, group_alive
-from support import REFUSED
+from support import INVALID, REFUSED
 
 
 @pytest.mark.parametrize("command", ["up", "down"])
@@ -48,3 +48,9 @@ def test_the_tests_kill_no_stranger_that_has_a_dead_nodes_id(tmp_path: Path) -> 
         os.utime(cluster.pid_file(0), (0, 0))
         cluster.close()
     assert stranger.returncode == 0
+
+
+def test_a_bad_configuration_is_named_as_the_user_knows_it(shared: Cluster, tmp_path: Path) -> None:
+    (tmp_path / "cluster.toml").touch()
+    said = Command([str(BIN / "cairn"), "up", str(tmp_path)], shared.env).finish(INVALID).err
+    assert "/cluster.toml: secret is missing" in said

@@ -5,6 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <boost/algorithm/string/replace.hpp>
+
 #include <regex>
 
 #include "base/config_table.hpp"
@@ -41,7 +43,10 @@ void rewrite(const fs::path& name, const std::string& text,
         !copy_rights(file, open_file(draft, O_RDONLY))) {
       fail_errno("cannot keep the owner and rights of " + file.string());
     }
-    check(draft);
+    if (const auto checked = attempt([&] { check(draft); }); !checked.ok()) {
+      raise({checked.code(),
+             boost::replace_all_copy(checked.failure().message, draft.string(), file.string())});
+    }
     fs::rename(draft, file);
   } catch (...) {
     fs::remove(draft);
