@@ -161,6 +161,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [release-compatibility](release-compatibility.md): Data of 0.4.0 opens whole, and its programs pass, some after the changelog's step.
 - [dependencies](dependencies.md): Each call into a dependency was read beside its documents or source.
 - [design-review](design-review.md): Following a block, a box and a file through the code found bugs at the joins.
+- [leads-clients](leads-clients.md): What came of each suspicion about the libraries, `save`, `restore`, the mount and `export`.
 - [caveats](caveats.md): Each caveat of the manual was checked for a silent wrong result.
 - [newcomer](newcomer.md): A build on clean Debian found missing packages.
 - [administrator-trial](administrator-trial.md): The manual alone led to a cluster whose nodes changed under load.

@@ -99,6 +99,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Saving and restoring files
 
+- [Open: `save` misses what another host has not flushed](save-misses-unflushed-writes.md)
+- [Ranks that stalled in `restore --archive` undid a later restore](stalled-archive-restore-undoes-a-later-one.md)
 - [A `put` over a folder of folders left a version that could not be restored](put-replaces-a-folder-of-folders.md)
 - [A restore stopped midway in a folder with the sticky bit](restore-stops-in-a-sticky-folder.md)
 - [A `put` on a saved folder left a version that could not be restored](put-spoils-a-saved-folder.md)
@@ -188,6 +190,11 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Libraries and languages
 
+- [Open: loops of `get` on an archive alone fetch nearly twice their bytes](archive-readers-fetch-bytes-twice.md)
+- [Open: a Store says `Lost` after the cluster has gone back past a recovery](store-stays-lost-after-going-back.md)
+- [An attribute with no name, or a time of NaN, spoiled an export](export-of-odd-attributes.md)
+- [A JAX array could be saved before it was filled](jax-array-is-saved-before-it-is-filled.md)
+- [yt's covering grids had wrong cells from a ratio of 4 on](yt-covering-grids-misplace-cells.md)
 - [A failed export to HDF5 crashed the Python program that had called it](failed-export-crashes-its-caller.md)
 - [With the best effort, puts needed memory for their uncompressed bytes](best-effort-waits-uncompressed.md)
 - [`export` left out symbolic links and empty folders](export-drops-links.md)
@@ -499,6 +506,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Nodes, disks and the network
 
+- [A fault in `cluster.toml` was reported for `cluster.toml.new`](message-names-a-draft.md)
 - [After a storm, nodes came back to each other's slots](nodes-return-to-each-others-slots.md)
 - [A read called a version lost while two of its nodes were only down](read-forgets-a-silent-holder.md)
 - [With a large cluster's timers, three candidates split the vote for ever](large-cluster-elects-nobody.md)

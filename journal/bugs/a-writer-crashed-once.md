@@ -32,3 +32,5 @@ was held for 3 s after the `lock cmpxchg` of its seventh `pthread_detach`. At 62
 The reads of a directory archive, the spool, the log's queue and the object service detached their threads too, and now use it.
 
 The next run on many machines should still keep core files, and the program with its symbols.
+
+No script can show the crash: the one known cause is gone, and it never came without a debugger on one machine.
