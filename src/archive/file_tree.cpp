@@ -62,6 +62,7 @@ std::vector<std::pair<std::string, int>> entries_of(const Descriptor& opened,
 /// with their folder's last object. This reads no further than the first that is left.
 void remove_lone_uploads(const Descriptor& folder) {
   const int own = ::openat(folder.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  if (own < 0) return;
   const std::unique_ptr<DIR, int (*)(DIR*)> stream(::fdopendir(own), ::closedir);
   if (!stream) return void(Descriptor(own));
   std::vector<std::string> uploads;
