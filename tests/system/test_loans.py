@@ -3,7 +3,8 @@
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (ABORTED, REFUSED, MiB, Start, begin_and_put, block, commit, content, damage, digests,
-                     drain_held, fail, info, job_of, largest, newest, put_cold, start_rank, wait_state)
+                     drain_held, fail, info, job_of, largest, newest, put_cold, shard_files, start_put,
+                     start_rank, wait_state)
 from test_lost_packs import FLAGS, Folder, delete, packs, put_persisted
 from test_reuse import save
 
@@ -36,6 +37,24 @@ def test_a_buffered_base_lends_through_an_outage(cluster: Cluster) -> None:
     cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1)
     same = cluster.run("get", "r", 2, "data").out == content("r", 1, MiB)
     assert same
+
+
+def test_an_heir_that_waits_for_the_archive_is_repaired_meanwhile(cluster: Cluster) -> None:
+    put_cold(cluster, "r", 1, MiB)
+    cluster.run("put", "r", 2, block(cluster, "more", b"x"), "--base", 1)
+    cluster.run("persist", "r", 2)
+    cluster.set_archive("outage=1")
+    heir = start_put(cluster, "r", 3, MiB, "--base", 2, "--deadline", "1h", key="new")
+    cluster.wait_status("its wait", lambda status: "yet to be found" in str(status["open"]))
+    node = (cluster.coordinator() + 1) % 4
+    cluster.kill(node)
+    cluster.wait_status("the death", lambda status: not status["buffer_healthy"])
+    delete(shard_files(cluster, node))
+    cluster.start_node(node)
+    cluster.wait_healthy()
+    assert heir.running
+    cluster.set_archive("outage=0")
+    heir.finish()
 
 
 @pytest.mark.parametrize("evicted", [[1], [1, 2, 3]])
