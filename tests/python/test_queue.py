@@ -1,5 +1,8 @@
 """Gets that only queue."""
 
+import threading
+from typing import Any
+
 import numpy as np
 import pytest
 
@@ -45,3 +48,19 @@ def test_a_with_block_waits_and_a_dropped_queue_warns(run: cairn.Run) -> None:
     with version.queue() as queue:
         queue.get("a", out)
     assert_same(out, noise(3))
+
+
+def test_a_get_during_another_threads_wait_is_not_dropped() -> None:
+    def read(keys: list[Any], _: list[Any]) -> list[Any]:
+        asked = list(keys)
+        if asked == ["a"]:
+            other.start()
+            other.join(0.5)
+        return asked
+
+    queue = cairn.GetQueue(read)
+    other = threading.Thread(target=queue.get, args=["b"])
+    queue.get("a")
+    assert queue.wait() == ["a"]
+    other.join()
+    assert queue.wait() == ["b"]
