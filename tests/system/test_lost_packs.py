@@ -473,6 +473,7 @@ def test_a_version_with_a_loss_is_looked_at_for_more(cluster: Cluster) -> None:
     lent[0].parent.touch()  # So that the loss lasts.
     cluster.run("persist", "r", 2, "--timeout", "200ms", code=UNAVAILABLE)
     wait_state(cluster, "r", 2, "committed")
+    cluster.run("evict", "r", 1, code=REFUSED)
     delete(own)
     push_out(cluster)
     check(cluster, "r", 2, 4 * MiB)

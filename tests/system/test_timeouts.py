@@ -58,9 +58,12 @@ def test_the_timeout_of_a_save_covers_its_base(cluster: Cluster, tmp_path: Path,
     cluster.run("persist", "r", 1)
     cluster.run("evict", "r", 1)
     cluster.run("up", cluster.dir, "--archive-rate", "10kB/s")
-    slow = cluster.spawn("save", "r", 2, tree, "--base", 1, "--timeout", "8s")
-    slow.finish(None, limit_s=20)
-    assert slow.code == UNAVAILABLE or (slow.code == 0 and "everything is sent" in slow.err), slow.err
+    for version in range(2, 8):
+        slow = cluster.spawn("save", "r", version, tree, "--base", 1, "--timeout", "8s")
+        if slow.finish(None, limit_s=20).code == UNAVAILABLE:
+            return
+        assert slow.code == 0 and "everything is sent" in slow.err, slow.err
+    pytest.fail("no save met its timeout")
 
 
 def test_the_timeout_of_persist_covers_a_late_stall(cluster: Cluster, tmp_path: Path) -> None:

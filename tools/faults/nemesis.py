@@ -25,15 +25,17 @@ WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge
 
 
 def repaired(status: dict[str, Any]) -> bool:
-    """Healthy, or only open versions await repair, and a node is nearly full."""
-    still_open = sum("lacks shards of an open version" in problem for problem in status["problems"])
+    """Healthy, or only open versions await repair, and the nodes that lack their shards are nearly full."""
+    still_open = [problem for problem in status["problems"] if "lacks shards of an open version" in problem]
+    full = {node["node"]: node["unpersisted_bytes"] > 0.75 * node["capacity_bytes"]
+            for node in status["nodes"] if node["serving"]}
+    named = [int(number) for problem in still_open for number in re.findall(r"^node (\d+) lacks", problem)]
     # A node misses a lost disk until those too are repaired.
     first = next((problem for problem in status["problems"] if "misses the disk" not in problem), "")
     # The count of those that await repair is the last of the causes, so it is first only if it is alone.
     return bool(status["buffer_healthy"] or (
-        re.fullmatch(rf"{still_open} versions? awaits? repair", first)
-        and any(node["serving"] and node["unpersisted_bytes"] > 0.75 * node["capacity_bytes"]
-                for node in status["nodes"])))
+        re.fullmatch(rf"{len(still_open)} versions? awaits? repair", first)
+        and any(full.values()) and all(full[node] for node in named if node in full)))
 
 
 class Nemesis:
@@ -60,10 +62,11 @@ class Nemesis:
             self.reject_uploads(self.rejecting)
 
     def record_blank_folders(self) -> None:
-        """Until the archive has them, a node with an empty disk rightly waits for one that is down."""
+        """A blank folder rightly waits for the archive, or for two nodes whose folders that has recorded.
+        Of four such nodes, two outlast a crash in which one loses its disk and another stays down."""
         def recorded() -> bool:
-            return not any((self.cluster.node_dir(node) / "unrecorded").exists()
-                           for node in self.cluster.members)
+            return sum(not (self.cluster.node_dir(node) / "unrecorded").exists()
+                       for node in self.cluster.members) >= 4
 
         if not recorded():
             self.cluster.set_archive("damage_upload=0")

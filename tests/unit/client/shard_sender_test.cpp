@@ -36,14 +36,24 @@ class LateShard : public testing::Test {
     ++map.stamp.serial;
     links.adopt(map);
   }
-  /// The other nodes sync theirs. Returns the first node's reply.
-  Callback<protocol::Stored> send(bool last) {
+  /// Returns the first shard, whose memory is the sender's.
+  Buffer start() {
     const auto shards =
         format::cut(segment, net::test::random_bytes(segment.length + format::cut_padding_bytes));
     std::vector<format::ShardRecord> records(width);
     for (std::uint32_t index = 0; index < width; ++index)
       records[index] = shard_record(segment, index, shards[index]);
     sender->send(segment, records, memory.take(1, MemoryPool::open_account(), {}));
+    return records[0].at(1);
+  }
+  void start_and_overwrite() {
+    const Buffer shard = start();
+    for (NodeId node = 0; node < width; ++node) replies[node] = puts[node].take();
+    *const_cast<std::byte*>(shard.data()) ^= std::byte{1};
+  }
+  /// The other nodes sync theirs. Returns the first node's reply.
+  Callback<protocol::Stored> send(bool last) {
+    start();
     if (last) sender->settles_within(0ms);
     auto late = puts[0].take();
     for (NodeId node = 1; node < width; ++node) puts[node].take()(protocol::Stored{1});
@@ -56,9 +66,11 @@ class LateShard : public testing::Test {
   const format::SegmentRef segment{{}, 1000, {0, (1 << width) - 1}};
   MemoryPool memory{MiB};
   std::array<net::test::Mailbox<Callback<protocol::Stored>>, width> puts;
+  std::array<Callback<protocol::Stored>, width> replies;
   commit::ClusterMap map{.nodes = std::vector<commit::NodeView>(width, {.up = true})};
   net::Network network{net::test::secret, 2};
-  Links links{network, listen()};
+  const std::vector<Address> addresses = listen();
+  Links links{network, addresses};
   const std::shared_ptr<ShardSender> sender = std::make_shared<ShardSender>(
       links, ShardSender::Limits{.unavailable = 10 * net::test::long_wait, .hurried = true},
       std::make_shared<Gauge>(), nullptr);
@@ -91,6 +103,24 @@ TEST_F(LateShard, IsGivenUpWhenItsNodeIsFoundSlow) {
 TEST_F(LateShard, KeepsNoMemoryFromTheNextSegment) {
   send(false)(Status{Errc::unavailable, "the connection broke"});
   EXPECT_TRUE(memory_is_freed());
+}
+
+TEST_F(LateShard, IsNotSentAgainFromOverwrittenMemory) {
+  start_and_overwrite();
+  replies[0](Status{Errc::corrupt, "a bad checksum"});
+  EXPECT_THROW(sender->finish({}), Invalid);
+}
+
+TEST_F(LateShard, IsNotPlacedAnewFromOverwrittenMemory) {
+  start_and_overwrite();
+  for (const NodeId node : {0, 1}) map.nodes[node].up = false;
+  map.nodes.resize(width + 2, {.up = true});
+  for (const NodeId node : {width, width + 1}) map.groups[0].push_back({node});
+  Membership members(width + 2);
+  for (NodeId node = 0; node < members.size(); ++node) members[node].address = addresses[node % width];
+  map.set_members(members);
+  publish();
+  EXPECT_THROW(sender->finish({}), Invalid);
 }
 
 }  // namespace
