@@ -324,9 +324,9 @@ CAIRN_API cairn_code cairn_stats(const cairn_transaction* transaction, cairn_wri
 
 // ---- Reading blocks ----
 
-/// Claims the run and opens its newest fit version, the same for all ranks. Succeeds with NULL if there
+/// Claims the run and opens its restart point, the same for all ranks. Succeeds with NULL if there
 /// surely is no version. All ranks must call it at once. Gives CAIRN_REFUSED if some do not come within the
-/// store's timeout, or if every version is unfit.
+/// store's timeout, or if the run has versions but no restart point.
 CAIRN_API cairn_code cairn_restart(const cairn_run* run, const cairn_participant* me,
                                    cairn_version** version);
 /// The same, but it claims and aborts nothing. Prunes spare the version while it is open.

@@ -282,8 +282,8 @@ class CAIRN_API Run {
   /// The same under an ID of the caller's. Throws Refused if that is not above the newest, unfit or not.
   Transaction begin(VersionId version, const Participant& me = {}, const WriteOptions& options = {}) const;
   /// Claims the run and opens its restart point, the same for all ranks of the job. Empty only if there
-  /// surely is no version. It returns once all ranks are in the call, and aborts their unfinished versions.
-  /// Throws Refused if some do not come within the Store's timeout, or if every version is unfit.
+  /// surely is no version. Several ranks wait for each other here, which aborts their unfinished versions.
+  /// Throws Refused if some do not come within the Store's timeout, or if no version on the line is fit.
   std::optional<Version> restart(const Participant& me = {}) const;
   /// The same, but it claims and aborts nothing. Prunes spare the version while it is open.
   std::optional<Version> peek(const Participant& me = {}) const;

@@ -19,7 +19,7 @@ enum class Errc : std::uint8_t {
   outcome_unknown = 6,  ///< Contact was lost during a commit. Ask Run::outcome later.
   refused = 7,          ///< Out of order, not persisted, another job's run, or not allowed.
   corrupt = 8,          ///< Stored bytes failed their checksum and no good copy was found.
-  lost = 9,             ///< The version died with more nodes than parity covers.
+  lost = 9,             ///< Data that was committed is in neither the buffer nor the archive.
   io = 10,              ///< The operating system reported a failure.
 };
 

@@ -157,7 +157,7 @@ struct ClusterStatus {
   bool healthy = false;
   std::optional<std::uint32_t> coordinator;
   std::vector<NodeStatus> nodes;
-  std::vector<std::string> problems;  ///< Why it is not healthy, and trouble with the archive.
+  std::vector<std::string> problems;  ///< Why it is not healthy, and other trouble.
   std::uint64_t open_versions = 0;
   std::uint64_t unpersisted_versions = 0;
   std::uint64_t drain_backlog_bytes = 0;
@@ -165,8 +165,8 @@ struct ClusterStatus {
   Activity activity;     ///< Empty without a coordinator.
   std::string survives;  ///< The loss of any one "node", "host" or "rack". Empty if that is not assured.
   std::vector<std::string> changes;  ///< Nodes that are being retired or replaced, and what each waits for.
-  bool buffer_healthy =
-      false;  ///< It is healthy, but for an outage of the archive or a drain that has stopped.
+  /// It is healthy, but for an outage of the archive or a drain that has stopped.
+  bool buffer_healthy = false;
 };
 
 }  // namespace cairn

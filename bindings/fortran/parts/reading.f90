@@ -38,7 +38,7 @@ contains
     if (.not. reads%failed) call tell_dropped(reads%count)
   end subroutine
 
-  !> Claims the run and opens its newest fit version, the same for all ranks. Not found only if there surely
+  !> Claims the run and opens its restart point, the same for all ranks. Not found only if there surely
   !> is none. All ranks must call it at once.
   subroutine cairn_restart(run, version, found, me, stat, errmsg)
     type(cairn_run), intent(in) :: run

@@ -68,11 +68,11 @@ class Run:
         return Transaction(native, self._family, self.name)
 
     def restart(self, me: Participant | mpi.Communicator = Participant()) -> Version | None:
-        """Claims the run and opens its newest fit version, the same for all ranks.
+        """Claims the run and opens its restart point, the same for all ranks.
 
-        None only if there surely is no version. It returns once all ranks are in the call, and aborts their
-        unfinished versions. Raises Refused if some do not come within the timeout, or if every version
-        is unfit.
+        None only if there surely is no version. Several ranks wait for each other here, which aborts their
+        unfinished versions. Raises Refused if some do not come within the timeout, or if no version on
+        the line is fit.
         """
         native = self._native.restart(_participant(me))
         return None if native is None else Version(native, self._family, self.name)
