@@ -11,6 +11,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [early-index](early-index.md): The index is built while the last shards are on their way.
 - [placing-anew](placing-anew.md): When two nodes fail under a checkpoint, its segments are cut again for others.
 - [open-losses](open-losses.md): After a restart of all nodes, an open version is doubted until it commits.
+- [leads-commit](leads-commit.md): What came of the testers' leads on the commit, room and large clusters.
 - [slow-ranks](slow-ranks.md): Only the lease ends a rank; shorter timers give nothing up.
 - [who-is-writing](who-is-writing.md): Under a launcher, a writer must say which rank it is.
 - [several-launchers](several-launchers.md): Of nested launchers, the one that set its variables last counts.

@@ -494,10 +494,17 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A version that had filled some nodes waited for an hour](full-nodes-hang-a-version.md)
 - [Another job's small saves kept a version waiting at full nodes](full-nodes-hang-beside-another-job.md)
 - [An inherited index was given no room](index-without-room.md)
+- [Spilled keys do not count towards a node's capacity (open)](spilled-keys-pass-the-capacity.md)
+- [A version at full nodes aborted other users' small checkpoints](full-nodes-abort-modest-runs.md)
+- [An index that had found no room waited for as long as other runs saved](index-waits-for-every-drain.md)
 - [`advise` counted as free what the buffer keeps](kept-data-counts-as-room.md)
 - [Jobs that waited for a small buffer aborted each other's versions](many-jobs-starve-each-other.md)
 - [A node that was stopped while a put waited for an eviction never exited](node-with-full-buffer-never-stops.md)
 - [A quota guessed what versions borrow](quota-guesses-borrowed-bytes.md)
+- [Going back locked a run out of its quota](going-back-fills-the-quota.md)
+- [`reuse` locked a run out of its quota](reuse-fills-the-quota.md)
+- [What a second heir borrowed was not counted](second-heir-is-not-counted.md)
+- [Lost versions counted against the archive quota](lost-versions-fill-the-quota.md)
 - [A node that came back too small left a version short of parity](repair-finds-no-room.md)
 - [Nodes that all start on a wholly full file system stay down (open)](restart-on-a-full-file-system-stays-down.md)
 - [A job that tried again kept a version at full nodes for ever](retrying-job-keeps-full-nodes-stuck.md)
@@ -521,6 +528,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A node behind a firewall or a wrong MTU aborted versions](half-reachable-node-counts-as-up.md)
 - [A lease ended before its rank had been told to move](lease-ends-before-a-rank-can-move.md)
 - [A failover never ended under many ranks](failover-never-ends-in-a-crowd.md)
+- [After a failover, a former home's word ended a rank's lease](former-home-ends-a-lease.md)
+- [Ranks that had not come took the coordinator's memory](absent-ranks-swell-the-coordinator.md)
 - [A node waits for a disk that was mounted once by mistake (open)](stray-mount-strands-the-folders.md)
 - [In an outage, the third replaced disk never started](third-new-disk-never-starts.md)
 - [A retired host came back as a rack of its own](host-added-again-loses-its-rack.md)

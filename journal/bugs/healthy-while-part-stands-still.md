@@ -6,3 +6,5 @@
 - **Fix.** Any drain that has failed for 10 s on several nodes is a fault. So is an archive that a new coordinator has not heard from after a second.
 - **Tests.** `DrainLanes.OneRunThatCannotDrainIsAFaultWhileOthersMove` and `AFailoverDoesNotHideAnOutage`.
 - **Cost.** With a slow archive, `healthy` is false for a moment after a failover. In an outage it is still true for that first second.
+- **Then.** That first second still passed for healthy. A status that has found nothing else wrong now waits for its end (`test_a_new_coordinator_calls_no_outage_of_the_archive_healthy`). The metrics do not.
+  The test passed without the fix when it restarted the coordinator, so it pauses it.

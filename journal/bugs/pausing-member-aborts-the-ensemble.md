@@ -11,4 +11,4 @@
   They count now (`MembersThatPauseStillCountTowardsTheHalf`).
 - **Then:** Three members that paused with nearly all of the buffer between them still aborted one (`pausing-members-abort-each-other`). A writer now names the thread that began it.
   Against its job's other threads, the largest member keeps the lead through a pause of half its deadline, up to 30 s (`MembersWithTheirOwnThreadsLeaveThePausedLargestItsHalf`).
-- **Left:** Longer pauses can still cost a member its version. The lead cannot last until the deadline, because one script may feed several processes in turn. Such a script now waits that long, where it waited 3 s.
+- **Left:** Longer pauses can still cost a member its version (`long-pause-aborts-an-ensemble`). The lead cannot last until the deadline, because one script may feed several processes in turn. Such a script now waits that long, where it waited 3 s.

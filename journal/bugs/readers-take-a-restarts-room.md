@@ -14,7 +14,7 @@ A reader's copy is kept only beside them, the copies in use and the room ahead. 
 **A new bug.** At first the room ahead counted against a restart point's own copies too. A tester (a model) found that eight hosts then fetched it 4.7 times (`restart-stampedes-beside-another-run`).
 Those copies now come first, also for an idle run that a job is restoring. `test_a_restart_points_copies_come_before_the_room_ahead` shows it.
 A job that goes back to an older version had the same (`going-back-stampedes`), so any version that is being restored is spared (`AnOlderVersionIsSparedWhileAJobRestoresIt`).
-That alone still gave 4.7 times, as nodes asked only every 2 s. They now ask when they refuse a copy. Many readers that only open one old version may still each fetch it.
+That alone still gave 4.7 times, as nodes asked only every 2 s. They now ask when they refuse a copy. Many readers that only open one old version may still each fetch it (`readers-each-fetch-an-old-version`).
 
 **Rejected.** Copies only in room that is already free. A buffer in use has none beyond the room ahead, so nothing would ever be staged.
 

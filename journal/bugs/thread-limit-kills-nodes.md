@@ -11,3 +11,4 @@
 - **Cost:** An idle node has about 30 more threads, all asleep. It refuses to start with fewer than about 80.
 - **Tried:** Making a job wait until a thread can start. Pools wait for each other, so the outer one can take all threads and
   leave the inner none.
+- **Later:** Three threads had been added without the trial's count, which is now 63. A node that lacked just those exited 1 a moment later, so no test tells the two apart.

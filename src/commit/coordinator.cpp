@@ -111,6 +111,10 @@ void Coordinator::pass(Millis elapsed) {
     flowed_ = state_.now;
   if (!admitting_) return;
 
+  // A rank that its former home calls gone may be at a node that is late.
+  if (state_.now < timing::time_to_return(state_.roster.size(), state_.settings.lease) &&
+      !all_have_reported())
+    state_.parties.expect_more(state_.now);
   for (const PartyId id : state_.parties.take_lapsed(state_.now)) {
     Party* party = state_.parties.find(id);
     if (party == nullptr) continue;
@@ -134,13 +138,16 @@ bool Coordinator::may_serve() const {
       std::cmp_less(std::ranges::count_if(std::views::iota(0U, state_.roster.size()), connected),
                     catalog::quorum))
     return false;
+  return state_.now >= silence_among(state_.roster.size(), timing::node_silence) || all_have_reported();
+}
+
+bool Coordinator::all_have_reported() const {
+  const Settings& settings = state_.settings;
   const auto excused = settings.cold_start ? std::nullopt : settings.predecessor;
-  for (NodeId node = 0;
-       node < state_.roster.size() && state_.now < silence_among(state_.roster.size(), timing::node_silence);
-       ++node) {
+  for (NodeId node = 0; node < state_.roster.size(); ++node) {
     if (state_.ledger.members()[node].retired()) continue;
     if (behind_.contains(node)) return false;
-    if (!connected(node) && (node != excused || node == settings.self)) return false;
+    if (!state_.roster.connected(node) && (node != excused || node == settings.self)) return false;
   }
   return true;
 }

@@ -37,6 +37,7 @@ class Coordinator {
   void forget_told();
   void lose_touch(NodeId node);
   bool may_serve() const;
+  bool all_have_reported() const;
   bool deciding() const { return serving_ && !state_.halted(); }
   /// Goes on telling the nodes of new sessions every unpersisted version.
   void list_unpersisted();

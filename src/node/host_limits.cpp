@@ -14,7 +14,7 @@ namespace cairn::node {
 namespace {
 
 // The duties' own threads, and the first of each pool.
-constexpr std::size_t duty_threads = 60;
+constexpr std::size_t duty_threads = 63;
 constexpr std::size_t threads_per_disk = 8;
 /// For the heaps, the catalog, and the gaps between buffers.
 constexpr std::size_t unplanned_bytes = 768 * MiB;

@@ -108,6 +108,21 @@ def test_status_claims_no_protection_once_a_node_is_gone(start: Start) -> None:
     wait_text(cluster, "Survives:  NOT assured")
 
 
+def test_a_new_coordinator_calls_no_outage_of_the_archive_healthy(cluster: Cluster) -> None:
+    cluster.wait_healthy()
+    cluster.set_archive("outage=1")
+    cluster.wait_status("the outage", lambda status: "the archive does not answer" in str(status["problems"]))
+    before = len(events(cluster, "failover"))
+    with cluster.paused(cluster.coordinator()):
+        wait_for("a failover", lambda: len(events(cluster, "failover")) > before)
+
+    def all_are_back(status: dict[str, Any]) -> bool:
+        assert not status["healthy"]
+        return bool(status["survives"])
+
+    cluster.wait_status("all nodes", all_are_back)
+
+
 def test_an_idle_cluster_without_its_archive_is_not_healthy_but_can_spare_a_node(cluster: Cluster) -> None:
     cluster.set_archive("outage=1")
     cluster.wait_status("the outage", lambda status: not status["healthy"] and (

@@ -1,5 +1,7 @@
 #include "client/cluster/status.hpp"
 
+#include <thread>
+
 #include "catalog/head.hpp"
 #include "client/cluster/protocol.hpp"
 #include "commit/ledger/absence_check.hpp"
@@ -20,7 +22,11 @@ bool seats_are_spread(const std::vector<NodeStatus>& nodes, const Domains& domai
 void add_health(Session& session, const StatusOptions& options, CredentialId caller, bool full_strength,
                 ClusterStatus& status) {
   if (!full_strength) status.problems.emplace_back("the catalog is not at full strength");
-  auto answer = attempt([&] { return session.ask(commit::query::Health{options}, {1s}, caller); });
+  const auto ask = [&] { return session.ask(commit::query::Health{options}, {1s}, caller); };
+  auto answer = attempt(ask);
+  for (; answer.ok() && answer.value().health.awaits_archive && status.problems.empty();
+       answer = attempt(ask))
+    std::this_thread::sleep_for(20ms);
   if (!answer.ok()) return status.problems.push_back(answer.failure().message);
   const commit::Health& health = answer.value().health;
   status.activity = health.activity;

@@ -62,6 +62,8 @@ class Parties {
   std::vector<PartyId> take_lapsed(Millis now);
   /// Whether the parties of an earlier term have had their time to find this coordinator.
   bool all_back(Millis now) const;
+  /// Has the effect of a party that comes back: no lease ends for a moment.
+  void expect_more(Millis now) { returned_ = now; }
 
   /// From now on it counts as a writer of its job.
   void admit(Party& party, TxnId txn);

@@ -10,14 +10,15 @@ constexpr std::uint64_t most_loans = 64;
 std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run) {
   const auto base_of = [&](const Record& heir) { return heir.base ? ledger.find(heir.base->txn) : nullptr; };
   std::set<TxnId> counted;
+  std::map<VersionId, std::uint64_t> largest_loans;  // The heirs of one base mostly borrow the same bytes.
   std::uint64_t all = 0;
   for (const auto& [version, txn] : run.readable) {
     const Record& heir = ledger.at(txn);
     std::uint64_t lent = 0;
     double compression = 1;
     VersionId first = heir.version;
-    for (const Record* base = base_of(heir);
-         base != nullptr && !base->readable() && counted.insert(base->txn).second; base = base_of(*base)) {
+    for (const Record* base = base_of(heir); base != nullptr && !base->readable(); base = base_of(*base)) {
+      if (!counted.insert(base->txn).second && !heir.borrowed) break;
       const Totals& totals = base->totals;
       lent += totals.stored_bytes;
       first = base->version;
@@ -26,7 +27,10 @@ std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run
     }
     if (heir.borrowed) {
       std::uint64_t borrowed = 0;
-      for (const auto& [lender, bytes] : *heir.borrowed) borrowed += lender >= first ? bytes : 0;
+      for (const auto& [lender, bytes] : *heir.borrowed) {
+        if (lender >= first && bytes > largest_loans[lender])
+          borrowed += bytes - std::exchange(largest_loans[lender], bytes);
+      }
       all += std::min(lent, borrowed);
       continue;
     }
@@ -60,6 +64,12 @@ std::map<VersionId, std::uint64_t> sum_up_loans(const Ledger& ledger,
 bool may_have_data_of(const Record& record, VersionId writer) {
   if (writer >= record.version || !record.base) return writer == record.version;
   return !record.borrowed || record.borrowed->size() >= most_loans || record.borrowed->contains(writer);
+}
+
+std::uint64_t own_archive_bytes(const Record& record) {
+  const bool lost = record.state == State::persisted && record.loss &&
+                    record.loss->outlook == ArchiveLoss::Outlook::unreadable;
+  return lost ? 0 : record.totals.stored_bytes;
 }
 
 Usage committed_usage(const Ledger& ledger, const Ledger::Run& run) {

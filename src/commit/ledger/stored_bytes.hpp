@@ -11,6 +11,8 @@ std::map<VersionId, std::uint64_t> sum_up_loans(const Ledger& ledger,
 /// True also if the record does not name each of its lenders.
 bool may_have_data_of(const Record& record, VersionId writer);
 
+/// Without what it borrows. A version that is shown as lost takes none.
+std::uint64_t own_archive_bytes(const Record& record);
 Usage committed_usage(const Ledger& ledger, const Ledger::Run& run);
 /// Of all runs that one of the ledger's quotas covers.
 Usage committed_usage(const Ledger& ledger, const Quota& quota);

@@ -125,7 +125,8 @@ Victim find_past_quota(const CoordinatorState& state, const OpenVersions& versio
   const QuotaRoom quotas(state.ledger, versions);
   for (const OpenVersion* version : line) {
     const Record& record = version->record;
-    if (const Status full = check_archive_quotas(state.ledger, record.run, version->stored); !full.ok())
+    if (const Status full = check_archive_quotas(state.ledger, record.run, version->ranks.stored());
+        !full.ok())
       return {{record.txn, full.message}};
     if (const auto most = quotas.most(record.run);
         less(version->ranks.room() + version->ranks.shortfall(), version->ranks.surcharge()) > most.bytes) {

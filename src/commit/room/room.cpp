@@ -168,14 +168,19 @@ bool is_stalled(const OpenVersion& version) {
          !version.ranks.any_queued() && version.ranks.room_age() > longest_stall;
 }
 
-// Who goes for the first in line, which is blocked. Another user's modest run never does. Then the first
-// waits for that, or goes itself if that would hold up a modest run.
-Victim make_way(const CoordinatorState& state, Line line, const FairShares& shares) {
-  const Record& first = line.front()->record;
-  const auto immune = [&](const OpenVersion* version) {
+// Another user's modest run never goes for a large one.
+auto immune_to(const Record& first, const CoordinatorState& state, const FairShares& shares) {
+  return [&](const OpenVersion* version) {
     return shares.modest(version->record.run) && !shares.modest(first.run) &&
            !same_user(state.ledger, first, version->record);
   };
+}
+
+// Who goes for the first in line, which is blocked. If none may, the first waits, or goes itself if that
+// would hold up a modest run.
+Victim make_way(const CoordinatorState& state, Line line, const FairShares& shares) {
+  const Record& first = line.front()->record;
+  const auto immune = immune_to(first, state, shares);
   const auto waits = [&](const OpenVersion* one) { return immune(one) && one->blocked && !one->quota; };
   const auto may_end = [&](const OpenVersion* one) {
     return immune(one) && one->room() > 0 && !one->blocked && !one->finished() && !is_stalled(*one);
@@ -187,8 +192,9 @@ Victim make_way(const CoordinatorState& state, Line line, const FairShares& shar
 }
 
 // Those that open meanwhile are given room too, so a job that tries again would be the last for ever.
-Victim next_at_full_nodes(Line line) {
+Victim next_at_full_nodes(const CoordinatorState& state, Line line, const FairShares& shares) {
   OpenVersion& first = *line.front();
+  std::erase_if(line, immune_to(first.record, state, shares));
   auto& [room, below] = first.cleared;
   if (std::exchange(room, first.room()) != first.room()) below = UINT64_MAX;
   std::erase_if(line,
@@ -284,7 +290,7 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Roo
     if (first.blocked) return make_way(state, line, shares);
     // Nodes need a moment to delete the victim's shards, also for the one that is first then.
     for (OpenVersion* version : line) version->ranks.end_standstill();
-    if (Victim later = next_at_full_nodes(line)) return later;
+    if (Victim later = next_at_full_nodes(state, line, shares)) return later;
     return {{first.record.txn, "some nodes are full of its own shards, and nothing can drain; try again"}};
   }
   // A node may be back in a moment, with its room.
@@ -296,7 +302,9 @@ Victim break_deadlock(const CoordinatorState& state, const Line& line, const Roo
   if (first.ranks.standstill() < deadline) return std::nullopt;
   if (!first.blocked) first.ranks.end_standstill();
   if (needed <= room.limit) {
-    if (Victim later = first.blocked ? make_way(state, line, shares) : next_at_full_nodes(line)) return later;
+    if (Victim later =
+            first.blocked ? make_way(state, line, shares) : next_at_full_nodes(state, line, shares))
+      return later;
   }
   const auto held_up = [&](const OpenVersion* other) {
     return other->record.run != first.record.run && !other->quota && waits_for_room(roster, *other);
@@ -348,7 +356,14 @@ bool take_index_room(const CoordinatorState& state, const OpenVersions& versions
   const Room room = survey_room(state, versions);
   const std::uint64_t reserve = room.limit / 48;
   const bool fits = version.index_wanted <= room.free() + reserve;
-  if (!fits && !state.ledger.unpersisted().empty()) return false;
+  if (const auto& unpersisted = state.ledger.unpersisted(); !fits && !unpersisted.empty()) {
+    if (!version.finished()) return false;
+    // Modest runs go on saving meanwhile, so the drain may never be done with all.
+    if (!version.index_behind) version.index_behind = unpersisted.rbegin()->first;
+    if (unpersisted.begin()->first <= *version.index_behind || inherited > room.free() + reserve)
+      return false;
+  }
+  version.index_behind.reset();
   version.index_wanted = 0;
   version.index_room = inherited;
   return true;

@@ -27,14 +27,13 @@ struct OpenVersion {  // NOLINT(clang-analyzer-optin.performance.Padding): there
   std::optional<Report> judged;         ///< A rank's, by which its history is checked again.
   std::optional<std::uint32_t> reader;  ///< The lowest rank that has named a source.
 
-  std::vector<std::uint64_t> stored_by_rank;  ///< See Writing::stored.
-  std::uint64_t stored = 0;                   ///< Their sum.
   std::uint64_t slack = 0;  ///< Room that each rank may use beyond its grant, without asking.
   /// The room that its index waits for, or has been given, beyond what its ranks asked for their own keys.
   std::uint64_t index_wanted = 0;
   std::uint64_t index_room = 0;
-  std::uint64_t room_seen = 0;  ///< When room was last shared out.
-  std::optional<Millis> grew;   ///< When that last rose.
+  std::optional<std::uint64_t> index_behind;  ///< The order of the last version whose drain it waits for.
+  std::uint64_t room_seen = 0;                ///< When room was last shared out.
+  std::optional<Millis> grew;                 ///< When that last rose.
   std::optional<Millis>
       pressed;  ///< When it last began to take room, or had more to send than the store took.
   /// Its room when full nodes last cost another version, and the order from which versions had yet to open.

@@ -145,6 +145,29 @@ Status check_archive_quotas(const Ledger& ledger, OpenVersion& version) {
   return check_archive_quotas(ledger, record.run, record.totals.stored_bytes, waits);
 }
 
+bool loan_could_fill_quota(const Ledger& ledger, const Record& record) {
+  const Ledger::Run& run = ledger.run(record.run);
+  const auto& keep = run.rule.keep;
+  if (!record.base || !keep || *keep != Retention{keep->keep_last}) return false;
+  return std::ranges::any_of(quotas_over(ledger, record.run), [&](const Quota* quota) {
+    if (!quota->archive_bytes) return false;
+    std::uint64_t whole = 1;
+    for (const Record* lender = &record; lender != nullptr;
+         lender = lender->base ? ledger.find(lender->base->txn) : nullptr)
+      whole = std::max(whole, lender->totals.stored_bytes);
+    std::uint64_t runs = 1;
+    for_runs_under(ledger, *quota, [&](const std::string& other) {
+      runs += other != record.run && ledger.run(other).takes_bytes() ? 1 : 0;
+    });
+    const std::uint64_t kept = keep->keep_last + std::ranges::count_if(run.readable, [&](const auto& one) {
+                                 return one.first <= run.rule.spared_up_to || ledger.at(one.second).pinned;
+                               });
+    // A quota that is too small for whole versions leaves no choice but to borrow.
+    return archive_left(ledger, *quota) / runs / whole <= kept + run.open.size() &&
+           *quota->archive_bytes / runs / whole > kept;
+  });
+}
+
 Status check_quotas_allow_any(const Ledger& ledger, const std::string& run) {
   for (const Quota* quota : quotas_over(ledger, run)) {
     if (quota->buffer_bytes == 0)

@@ -51,8 +51,10 @@ void RankSet::update(const Report& report, NodeId home) {
   const bool fresh = find(writing.rank) == nullptr;
   if (fresh) {
     ranks_.emplace_back(writing.rank, Rank{report.party, report.host});
-    places_.resize(std::max<std::size_t>(places_.size(), writing.rank + 1));
-    places_[writing.rank] = ranks_.size();
+    places_.resize(std::max<std::size_t>(places_.size(), writing.rank / page_ranks + 1));
+    std::vector<std::uint32_t>& page = places_[writing.rank / page_ranks];
+    page.resize(std::max<std::size_t>(page.size(), writing.rank % page_ranks + 1));
+    page[writing.rank % page_ranks] = ranks_.size();
     admit(writing.rank);
   }
   Rank& rank = at(writing.rank);
@@ -67,6 +69,7 @@ void RankSet::update(const Report& report, NodeId home) {
     end_standstill();
   }
   foreseen_ += writing.foreseen - std::exchange(rank.foreseen, writing.foreseen);
+  stored_ += writing.stored - std::exchange(rank.stored, writing.stored);
   lowest_ = std::min(lowest_, {writing.rank, writing.thread});
   rank.wanted = writing.wanted;
   if (rank.wanted > rank.room) {
@@ -114,20 +117,9 @@ void RankSet::expect(const RankBits& ranks) {
 }
 
 void RankSet::admit(std::uint32_t rank) {
-  if (rank >= size_) return;
-  if (rank >= admitted_.size()) admitted_.resize(rank + 1);
-  if (admitted_[rank]) return;
-  admitted_[rank] = true;
+  if (rank >= size_ || !admitted_.insert(rank)) return;
   ++admitted_count_;
   newcomers_.push_back(rank);
-}
-
-RankBits RankSet::admitted() const {
-  RankBits ranks;
-  for (std::uint32_t rank = 0; rank < admitted_.size(); ++rank) {
-    if (admitted_[rank]) ranks.insert(rank);
-  }
-  return ranks;
 }
 
 RankBits RankSet::take_newcomers() {

@@ -24,6 +24,7 @@ class RankSet {
     std::uint64_t room = 0;  ///< Used or granted.
     std::uint64_t wanted = 0;
     std::uint64_t foreseen = 0;
+    std::uint64_t stored = 0;
     bool held = false;
     bool finished = false;
     std::optional<NodeId> keys_at;  ///< The home that holds them.
@@ -38,7 +39,7 @@ class RankSet {
 
   /// Pairs of a number and its Rank, in rising order.
   auto present() const {
-    return places_ | std::views::filter([](std::uint32_t place) { return place != 0; }) |
+    return places_ | std::views::join | std::views::filter([](std::uint32_t place) { return place != 0; }) |
            std::views::transform(
                [this](std::uint32_t place) -> const Numbered& { return ranks_[place - 1]; });
   }
@@ -47,7 +48,8 @@ class RankSet {
   std::uint32_t arrived() const { return ranks_.size(); }
   /// Null unless it is present.
   const Rank* find(std::uint32_t rank) const {
-    return rank < places_.size() && places_[rank] != 0 ? &ranks_[places_[rank] - 1].second : nullptr;
+    const std::uint32_t place = place_of(rank);
+    return place != 0 ? &ranks_[place - 1].second : nullptr;
   }
   /// A hint for the processor's cache.
   void fetch(std::uint32_t rank) const { fetch_memory(find(rank)); }
@@ -69,7 +71,7 @@ class RankSet {
   /// Names the ranks that are expected but not present. Empty if there are none.
   std::string missing() const;
   /// Those that are present or expected.
-  RankBits admitted() const;
+  const RankBits& admitted() const { return admitted_; }
   std::uint32_t admitted_count() const { return admitted_count_; }
   /// Those of them that are new since the last call.
   RankBits take_newcomers();
@@ -94,7 +96,8 @@ class RankSet {
     assessed_ += more;
     surcharge_ += static_cast<std::uint64_t>(std::min(static_cast<double>(more) * part, 0x1p62));
   }
-  /// See Writing. The sum over all ranks, and the lowest rank's.
+  /// See Writing. The sums over all ranks, and the lowest rank's.
+  std::uint64_t stored() const { return stored_; }
   std::uint64_t foreseen() const { return foreseen_; }
   std::uint64_t thread() const { return lowest_.second; }
   /// Meets wants in rank order while `free` lasts, and returns the ranks that got theirs.
@@ -118,13 +121,22 @@ class RankSet {
   std::string overdue(Millis limit) const;
 
  private:
+  static constexpr std::uint32_t page_ranks = 1024;
+
   void admit(std::uint32_t rank);
-  Rank& at(std::uint32_t rank) { return ranks_.at(places_.at(rank) - 1).second; }
+  std::uint32_t place_of(std::uint32_t rank) const {
+    const std::uint32_t page = rank / page_ranks;
+    return page < places_.size() && rank % page_ranks < places_[page].size()
+               ? places_[page][rank % page_ranks]
+               : 0;
+  }
+  Rank& at(std::uint32_t rank) { return ranks_.at(place_of(rank) - 1).second; }
 
   std::uint32_t size_;
-  std::deque<Numbered> ranks_;         ///< In the order of their arrival.
-  std::vector<std::uint32_t> places_;  ///< By rank, its place there from 1, or 0.
-  std::vector<bool> admitted_;         ///< By rank, up to the highest.
+  std::deque<Numbered> ranks_;  ///< In the order of their arrival.
+  /// By rank, its place there from 1, or 0. In pages, so that absent ranks take little memory.
+  std::vector<std::vector<std::uint32_t>> places_;
+  RankBits admitted_;
   std::uint32_t admitted_count_ = 0;
   std::vector<std::uint32_t> newcomers_;
   std::set<std::uint32_t> wanting_;
@@ -138,6 +150,7 @@ class RankSet {
   std::uint64_t assessed_ = 0;
   std::uint64_t surcharge_ = 0;
   std::uint64_t foreseen_ = 0;
+  std::uint64_t stored_ = 0;
   std::pair<std::uint32_t, std::uint64_t> lowest_{UINT32_MAX, 0};  ///< A rank and its thread.
   bool excused_ = false;
   Millis standstill_{0};

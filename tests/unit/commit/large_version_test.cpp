@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <malloc.h>
 
 #include <random>
 
@@ -42,6 +43,21 @@ TEST_F(LargeVersion, DrainsInStretchesOfWhichOnlyAFailedOneIsRepeated) {
   EXPECT_EQ(tried.size(), 32 * nodes + 1);
   EXPECT_EQ(std::set(tried.begin(), tried.end()).size(), 32 * nodes);
   EXPECT_EQ(ask(query::ByTxn{verdicts.at(1).txn}).records.at(0).state, State::persisted);
+}
+
+TEST_F(LargeVersion, TakesLittleMemoryForRanksThatHaveNotCome) {
+  constexpr std::uint32_t versions = 16;
+  const auto allocated = [] { return mallinfo2().uordblks + mallinfo2().hblkhd; };
+  ask(query::SetQuota{{"run", {}, GiB}});
+  const std::size_t before = allocated();
+  for (VersionId version = 1; version <= versions; ++version) {
+    Report last = writer_of(version, 1, 799'999, 800'000);
+    last.run = fmt::format("run/{}", version);
+    report(0, last);
+    pass(200ms);
+    ASSERT_FALSE(verdicts.at(version).final());
+  }
+  EXPECT_LT(allocated(), before + versions * 64 * KiB);
 }
 
 TEST_F(LargeVersion, NeedsNoSurveyForDamageToAnother) {

@@ -71,6 +71,62 @@ TEST_F(OneFault, ANewCoordinatorWaitsWhileRanksKeepComingBack) {
   EXPECT_EQ(state(), State::open);
 }
 
+TEST_F(OneFault, ARankThatHasMovedToALateNodeOutlivesAFailover) {
+  admit(1, 2);
+  report(3, ranks[0]);
+  settle();
+  dead = {3};
+  fail_over();
+  pass(timing::node_silence + 200ms);
+  relays[2].disconnected(ranks[0].party);
+  pass(timing::return_grace + 400ms);
+  dead = {};
+  report(3, ranks[0]);
+  pass(2s);
+  EXPECT_EQ(state(), State::open);
+}
+
+TEST_F(OneFault, ANodeThatNeverReportsKeepsNoDeadRankAlive) {
+  admit(1, 2);
+  dead = {3};
+  fail_over();
+  pass(timing::node_silence + 200ms);
+  relays[2].disconnected(ranks[0].party);
+  pass(lease);
+  EXPECT_EQ(state(), State::aborted);
+}
+
+TEST_F(OneFault, AnIndexThatFoundNoRoomWaitsForNoLaterVersionsDrain) {
+  std::vector<std::pair<NodeId, TaskId>> shares;
+  bool full = false;
+  watch = [&](NodeId node, const Relay::Effects& effects) {
+    for (const auto& [id, task] : effects.started) {
+      if (std::holds_alternative<DrainTask>(task)) shares.emplace_back(node, id);
+      if (std::holds_alternative<BuildTask>(task) && std::exchange(full, false))
+        relays[node].finished(id, {failure(Errc::buffer_full, "full")});
+    }
+  };
+  const auto save = [&](PartyId party, const char* run) {
+    Report writer = finished(writer_of(party, party));
+    writer.run = run;
+    report(0, writer);
+    pass(500ms);
+  };
+  log_answers = packs_are_whole = true;
+  fail_over();
+  pass(500ms);
+  save(2, "modest");
+  full = true;
+  save(1, "run");
+  const auto earlier = shares;
+  save(3, "modest");
+  ASSERT_EQ(state(), State::open);
+  ASSERT_EQ(verdicts.at(3).state, State::committed);
+  for (const auto& [node, id] : earlier) relays[node].finished(id, {});
+  pass(2s);
+  EXPECT_EQ(state(), State::committed);
+}
+
 TEST(Orphans, OutlastTheTimeThatTheirHomeTakesToSendThemAway) {
   for (const auto& [nodes, lease] : {std::pair{6U, 1s}, {256U, 10s}}) {
     const Membership members(nodes);

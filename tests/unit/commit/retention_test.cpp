@@ -109,6 +109,17 @@ class AfterAFork : public KeepEvery {
   PruneReport planned(const Retention& rule) { return ask(query::PlanPrune{"run", rule}).prune; }
 };
 
+TEST_F(AfterAFork, AbandonedVersionsKeepNoSaveOutOfAQuota) {
+  load({Retention{3}, 1, {}, true, true});
+  ASSERT_THAT(kept(), ElementsAre(2, 5, 6, 7));
+  ask(query::SetQuota{{"run", {}, 4 * sample_record().totals.stored_bytes}});
+  Report writer = writer_of(1, 8);
+  writer.writing->options.history = History::trust;
+  report(0, writer);
+  settle();
+  EXPECT_FALSE(verdicts.at(1).final());
+}
+
 TEST_F(AfterAFork, APruneCountsOnlyTheLine) {
   load({});
   EXPECT_THAT(planned({3}).pruned, ElementsAre(1, 3, 4, 5));

@@ -86,6 +86,17 @@ TEST_F(Standstill, FullNodesCostTheLaterVersionFirst) {
   EXPECT_EQ(ending(2).code, Errc::buffer_full);
 }
 
+TEST_F(Standstill, FullNodesCostNoOtherUsersModestRun) {
+  user = "ada";
+  begin(1, "large", "a", 3 * GiB).held = true;
+  user = "bob";
+  begin(2, "modest", "b", MiB).held = true;
+  fill_three_nodes();
+  live(deadline + 1s);
+  EXPECT_EQ(ending(1).code, Errc::buffer_full);
+  EXPECT_TRUE(open(2));
+}
+
 TEST_F(Standstill, AJobThatTriesAgainDoesNotKeepAVersionAtFullNodes) {
   begin(1, "first", "a", 3 * GiB).held = true;
   begin(2, "second", "b", MiB).held = true;

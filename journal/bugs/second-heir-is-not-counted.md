@@ -1,0 +1,9 @@
+# What a second heir borrowed was not counted
+
+- **Found by** a tester (a model): QU1, `du-forgets-what-a-second-heir-borrows`.
+- **How it showed.** After `save --base`, a `rewind` and the deletion of the original, `du` said 8.5 MiB of 16, and a save passed the quota.
+- **Cause.** A pruned base counted only for its first heir.
+- **Fix.** Each lender counts with its largest loan.
+- **Rejected.** The sum of the loans. Heirs of one base mostly borrow the same mesh, and it would count once for each.
+- **Test.** `ArchiveQuota.CountsWhatALaterHeirOfAPrunedBaseBorrows`.
+- **Left.** Heirs that borrow different parts of one lender count for too little, as records do not say which parts.

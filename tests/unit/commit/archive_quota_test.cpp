@@ -1,0 +1,72 @@
+// What counts against an archive quota, and what `reuse` may add to it.
+#include <gtest/gtest.h>
+
+#include "commit/ledger/stored_bytes.hpp"
+#include "unit/commit/samples.hpp"
+
+namespace cairn::commit {
+namespace {
+
+struct ArchiveQuota : testing::Test, Rig {
+  static Record persisted(VersionId id, std::uint64_t bytes) {
+    Record record = sample_record();
+    record.txn = txn_of(id);
+    record.order = record.version = id;
+    record.job = "job";
+    record.unfit = false;
+    record.published = record.revision;
+    record.totals.stored_bytes = bytes;
+    return record;
+  }
+
+  std::uint64_t counted() const { return committed_usage(ledger, ledger.run("run")).archive_bytes; }
+
+  /// Whether the second version may reuse the first, of 1 MiB, under a rule that keeps three.
+  bool lends_under(std::uint64_t quota) {
+    ledger.save(persisted(1, MiB));
+    ledger.save("run", Rule{Retention{3}, 1});
+    ledger.save(Quota{"run", {}, quota});
+    store(ledger.take_changes());
+    fail_over();
+    settle();
+    Report writer = writer_of(1, 2);
+    writer.writing->options.reuse = 9;
+    writer.writing->options.history = History::trust;
+    report(0, writer);
+    settle();
+    EXPECT_FALSE(verdicts.at(1).final());
+    return verdicts.at(1).lender != TxnId::none;
+  }
+
+  Ledger ledger{catalog};
+};
+
+TEST_F(ArchiveQuota, CountsALostVersionOnlyOnceItIsBack) {
+  Record record = persisted(1, MiB);
+  ledger.save(record);
+  record.loss = {.outlook = ArchiveLoss::Outlook::unreadable};
+  ledger.save(record);
+  EXPECT_EQ(counted(), 0);
+  ledger.save(persisted(1, MiB));
+  EXPECT_EQ(counted(), MiB);
+}
+
+TEST_F(ArchiveQuota, CountsWhatALaterHeirOfAPrunedBaseBorrows) {
+  Record base = persisted(1, 8 * MiB);
+  base.state = State::pruned;
+  ledger.save(base);
+  for (VersionId id = 2; const std::uint64_t borrowed : {MiB, 6 * MiB, 6 * MiB}) {
+    Record heir = persisted(id++, 0);
+    heir.base = Base{1, base.txn};
+    heir.borrowed.emplace()[1] = borrowed;
+    ledger.save(heir);
+  }
+  EXPECT_EQ(counted(), 6 * MiB);
+}
+
+TEST_F(ArchiveQuota, ThatJustHoldsWholeVersionsAllowsNoLoan) { EXPECT_FALSE(lends_under(4 * MiB)); }
+TEST_F(ArchiveQuota, WithAVersionToSpareAllowsALoan) { EXPECT_TRUE(lends_under(5 * MiB)); }
+TEST_F(ArchiveQuota, ThatIsTooSmallForWholeVersionsAllowsALoan) { EXPECT_TRUE(lends_under(3 * MiB)); }
+
+}  // namespace
+}  // namespace cairn::commit
