@@ -75,6 +75,18 @@ void remove_lone_uploads(const Descriptor& folder) {
   for (const std::string& leaf : uploads) ::unlinkat(folder.get(), leaf.c_str(), 0);
 }
 
+/// Release 0.2.0 left the mode to the umask, so one that lets everybody in shows no wish to share.
+unsigned wished_mode(const struct stat& folder) {
+  return folder.st_mode & ((folder.st_mode & S_IRWXO) != 0 ? S_IRWXU : S_IRWXU | S_IRWXG);
+}
+
+/// A purge of empty folders takes the one for uploads. The log's then shows whether the archive is shared.
+unsigned first_uploads_mode(const std::filesystem::path& root) {
+  const std::filesystem::path log = root / log_prefix;
+  struct stat status{};
+  return S_IRWXU | (::stat(log.c_str(), &status) == 0 ? plain_mode(log, wished_mode(status)).value_or(0) : 0);
+}
+
 /// GPFS is slow when many hosts change one folder.
 const std::string& own_uploads_folder() {
   static const std::string folder = [] {
@@ -123,7 +135,7 @@ FileTree::Upload::Upload(const FileTree& tree, std::optional<std::string> folder
   };
   try {
     if (!folder_ || !link()) {
-      make(std::string(uploads_folder), 0700);
+      make(std::string(uploads_folder), first_uploads_mode(tree_.path_));
       if (folder_) {
         make(own_uploads_folder(), tree_.shared_mode());
         check(link(), "create", tree_.path_, entry_name_);
@@ -317,9 +329,7 @@ unsigned FileTree::shared_mode() const {
   struct stat status{};
   check(::fstatat(root_.get(), std::string(uploads_folder).c_str(), &status, 0) == 0, "examine", path_,
         uploads_folder);
-  // Release 0.2.0 left the mode to the umask, so one that lets everybody in shows no wish to share.
-  const unsigned wished = (status.st_mode & S_IRWXO) != 0 ? S_IRWXU : S_IRWXU | S_IRWXG;
-  const auto mode = mode_within(path_ / uploads_folder, status.st_mode & wished);
+  const auto mode = mode_within(path_ / uploads_folder, wished_mode(status));
   check(mode.has_value(), "examine", path_, uploads_folder);
   return *mode;
 }

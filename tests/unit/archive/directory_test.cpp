@@ -144,6 +144,17 @@ TEST_F(Directory, APackThatHangsHoldsOnlyAFewThreads) {
   EXPECT_TRUE(eventually([&] { return threads() <= before; }));
 }
 
+TEST_F(Directory, APurgeOfEmptyFoldersNeitherEndsNorStartsTheSharing) {
+  const mode_t usual = ::umask(022);
+  for (const auto& [folders, files] : {std::pair(0750, 0640), {0700, 0600}, {0755, 0600}}) {
+    fs::permissions(root / "log", static_cast<fs::perms>(folders));
+    fs::remove_all(root / ".Uploads");
+    archive->put("data/1/b", {}, patient);
+    EXPECT_EQ(static_cast<int>(fs::status(root / "data/1/b").permissions()), files);
+  }
+  ::umask(usual);
+}
+
 TEST_F(Directory, UnfinishedUploadsAreUnlistedAndOldOnesAreSwept) {
   write_file_durably(root / ".Uploads/old", "part");
   write_file_durably(root / ".Uploads/live", "part");
