@@ -274,6 +274,9 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A deleted run kept its lost version's packs](deleted-run-keeps-its-lost-packs.md)
 - [A kept version that could not be read stopped all freeing in its chain](kept-base-stops-all-freeing.md)
 - [A prune on a full archive exited 0 and freed nothing](reserve-serves-one-prune.md)
+- [Small deletions used up the reserve of a full archive](small-deletions-use-up-the-reserve.md)
+- [A recovery never ended in a full archive](recover-on-a-full-archive.md)
+- [A purge of empty folders closed a shared archive to its group](purge-of-empty-folders-unshares-the-archive.md)
 - [Reads failed where one node could find packs but not read them](one-node-cannot-read-packs.md)
 - [An archive that answered after 12 s persisted nothing](late-answers-stop-persisting.md)
 - [One node's hung mount stopped the drain and cold reads](hung-mount-stops-the-drain.md)

@@ -90,6 +90,35 @@ def test_a_prune_frees_room_in_a_full_archive(start: Start) -> None:
     wait_for("a new reserve", (bucket / "reserve").exists)
 
 
+def test_packs_leave_the_room_of_a_spent_reserve(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    bucket = cluster.dir / "archive/cairn"
+    wait_for("the reserve", (bucket / "reserve").exists)
+    cluster.set_archive("quota_bytes=1")
+    put(cluster, "r", 1, KiB)
+    cluster.wait_status("the drain to fail", lambda now: "cannot drain" in str(now["problems"]))
+    (part := bucket / "reserve.1").unlink()  # The audit looks only for the first part.
+    cluster.wait_status("the drain to wait for it", lambda now: part.name in str(now["problems"]))
+    cluster.set_archive("quota_bytes=0")
+    cluster.run("persist", "r", 1, "--timeout", "120s")
+    assert part.exists()
+
+
+def test_a_recovery_ends_in_a_full_archive(start: Start) -> None:
+    cluster = start("--nodes", 4, "--capacity", "128MiB")
+    bucket = cluster.dir / "archive/cairn"
+    for version in (1, 2):
+        put_cold(cluster, "r", version, SIZE)
+    wait_for("the reserve", (bucket / "reserve").exists)
+    cluster.wipe(*range(4))
+    objects = (path for path in bucket.rglob("*") if path.is_file() and ".Upload" not in str(path))
+    cluster.set_archive(f"quota_bytes={sum(file_sizes(objects).values())}")
+    cluster.up()
+    cluster.run("recover", "--yes")
+    cluster.run("prune", "r", "--keep-last", 1)
+    check(cluster, "r", 2, SIZE)
+
+
 def test_a_prune_that_the_log_cannot_take_fails_and_frees_its_room_later(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "128MiB")
     put_cold(cluster, "r", 1, SIZE)

@@ -1,6 +1,7 @@
 #include "node/hosts/bootstrap.hpp"
 
 #include "archive/incarnations.hpp"
+#include "archive/reserve.hpp"
 #include "client/cluster/archived_frames.hpp"
 #include "client/cluster/record_copies.hpp"
 #include "client/segments/open_index.hpp"
@@ -64,6 +65,7 @@ void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry,
   archive::scan_log(*node.archive, 0, patience, take, [&](std::uint64_t next) { remains.skip(next); });
   if (remains.log_position == 0) fail(Errc::refused, "the archive has no log; `cairn init` starts one");
   own_archive.confirm(patience);
+  const auto write = std::bind_front(archive::write_with_reserve, std::ref(*node.archive), patience);
   // This need not be the node that has run the recovery.
   if (incarnation > 1 && !remains.entered) {
     own_archive.confirm_latest(patience);
@@ -72,14 +74,17 @@ void found_catalog(Resources& node, OwnArchive& own_archive, MapStore& registry,
     for (const ClusterName& name : folder_names(node.links())) {
       if (name.incarnation < incarnation) remains.ancestors.try_emplace(name.founding, 0);
     }
-    archive::set_unserved(*node.archive, incarnation, true, patience);
+    write([&] { archive::set_unserved(*node.archive, incarnation, true, patience); });
   }
   // An earlier try may have ended between its entry and the head.
-  if (remains.entered && !remains.superseded) archive::write_head(*node.archive, latest_own, patience);
+  if (remains.entered && !remains.superseded)
+    write([&] { archive::write_head(*node.archive, latest_own, patience); });
   remains.allow_for(ledger.survivors());
   const auto append = [&](const commit::LogPayload& payload) {
     const archive::LogEntry own{incarnation, commit::encode_stored(payload)};
-    take(archive::append_log(*node.archive, remains.log_position, own, patience));
+    archive::LogEntry there;
+    write([&] { there = archive::append_log(*node.archive, remains.log_position, own, patience); });
+    take(there);
   };
   while (!remains.entered && !remains.superseded)
     append({.founding = founding, .ancestors = remains.ancestors});

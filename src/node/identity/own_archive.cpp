@@ -2,6 +2,7 @@
 
 #include "archive/log.hpp"
 #include "archive/names.hpp"
+#include "archive/reserve.hpp"
 #include "base/crc32c.hpp"
 #include "catalog/head.hpp"
 
@@ -158,7 +159,9 @@ void OwnArchive::confirm_latest(const archive::Patience& patience) {
 
 void OwnArchive::confirm_shared(const archive::Patience& patience) {
   const SeesProbe probe{random_u64()};
-  node_.archive->put(probe_name(probe), {Buffer::copy_of(bytes_of("\n"))}, patience);
+  archive::write_with_reserve(*node_.archive, patience, [&] {
+    node_.archive->put(probe_name(probe), {Buffer::copy_of(bytes_of("\n"))}, patience);
+  });
   const Tally seen = poll(node_.links(), probe, 2s);
   (void)attempt([&] { node_.archive->remove(probe_name(probe), patience); });
   if (seen.passes()) return;

@@ -5,6 +5,7 @@
 
 #include "archive/incarnations.hpp"
 #include "archive/log.hpp"
+#include "archive/reserve.hpp"
 #include "archive/verdicts.hpp"
 #include "base/text.hpp"
 #include "client/cluster/recover.hpp"
@@ -183,7 +184,11 @@ bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::sto
   check_stop(stop);
 
   // From here on, to end with the command would leave no catalog.
-  if (!archive::win_verdict(*node_.archive, next, {.stop = node_.stop()})) raise(catalog::overtaken());
+  const archive::Patience patience{.stop = node_.stop()};
+  bool won = false;
+  archive::write_with_reserve(*node_.archive, patience,
+                              [&] { won = archive::win_verdict(*node_.archive, next, patience); });
+  if (!won) raise(catalog::overtaken());
   spdlog::warn("replacing the catalog with incarnation {}", next);
   catalog_.install(std::move(records), node_.stop());
   return true;
@@ -207,7 +212,9 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
     archive_.confirm_latest({.stop = stop});
     // A node that learns of a bare folder falls silent, and so misses the last roll call.
     mounts_.recall({.stop = stop});
-    next = archive::reserve_incarnation(*node_.archive, last, {.stop = stop});
+    archive::write_with_reserve(*node_.archive, {.stop = stop}, [&] {
+      next = archive::reserve_incarnation(*node_.archive, last, {.stop = stop});
+    });
     if (!named.empty() && Clock::now() > names_end)
       fail(Errc::unavailable, "the archive answered so late that the stopped nodes may have started");
     return decide(next, named, stop);

@@ -3,11 +3,11 @@
 #include <spdlog/spdlog.h>
 
 #include <future>
-#include <random>
 #include <ranges>
 
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
+#include "archive/reserve.hpp"
 #include "base/parallel_for.hpp"
 #include "client/cluster/record_copies.hpp"
 #include "commit/ledger/ancestry.hpp"
@@ -18,10 +18,6 @@ namespace cairn::node {
 namespace {
 
 constexpr std::size_t most_met = 256;
-// An entry and its heads take several files at once, and one prune may free too little.
-constexpr std::size_t reserve_parts = 16;
-constexpr std::size_t parts_spent_at_once = 4;
-constexpr std::size_t reserve_part_bytes = 32 * KiB;
 
 bool is_ours(const archive::LogEntry& entry, const commit::PublishTask& task) {
   return commit::parse_log_payload(entry.payload).founding == task.payload.founding;
@@ -122,43 +118,10 @@ void demand_backup(archive::Archive& archive, const commit::LogPayload& own,
     fail(Errc::invalid, "{}; correct its url, or go on in an empty one after `cairn init`", why);
 }
 
-// The first is spent first and written last, so it stands for all.
-std::string reserve_part(std::size_t number) {
-  return number == 0 ? archive::reserve_name : fmt::format("{}.{}", archive::reserve_name, number);
-}
-
-// Nothing is freed until its prune is in the log, which takes room itself.
-void write_with_reserve(archive::Archive& archive, const commit::PublishTask& task,
-                        const archive::Patience& patience, const std::function<void()>& write) {
+void write_for(archive::Archive& archive, const commit::PublishTask& task, const archive::Patience& patience,
+               const std::function<void()>& write) {
   const bool prunes = std::ranges::count(task.payload.records, State::pruned, &commit::Record::state) > 0;
-  for (std::size_t next = 0;;) {
-    const auto written = attempt(write);
-    if (written.ok()) return;
-    std::vector<std::string> spent;
-    for (; prunes && next < reserve_parts && spent.size() < parts_spent_at_once; ++next) {
-      if (archive.size_of(reserve_part(next), patience)) spent.push_back(reserve_part(next));
-    }
-    if (spent.empty()) raise(written.failure());
-    archive.remove_all(spent, patience);
-  }
-}
-
-// Its bytes are random, since a file system may compress.
-void keep_reserve(archive::Archive& archive, const archive::Patience& patience) {
-  if (archive.size_of(reserve_part(0), patience)) return;
-  const auto keep = [&](std::size_t number) {
-    if (archive.size_of(reserve_part(number), patience)) return;
-    std::vector<std::uint64_t> words(reserve_part_bytes / sizeof(std::uint64_t));
-    std::ranges::generate(words, std::mt19937_64(random_u64()));
-    archive.put(reserve_part(number), {Buffer::copy_of(std::as_bytes(std::span(words)))},
-                {1s, patience.stop});
-  };
-  (void)attempt([&] {
-    ParallelFor(reserve_parts).for_each(reserve_parts - 1, [&](std::size_t item, unsigned) {
-      keep(item + 1);
-    });
-    keep(0);
-  });
+  prunes ? archive::write_with_reserve(archive, patience, write) : write();
 }
 
 struct Damage {
@@ -292,13 +255,13 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   bool absent = latest.position < task.position && is_free.get();
   while (!own_head.valid() && !result.superseded) {
     archive::NumberedEntry there{result.position++};
-    write_with_reserve(archive, task, patience, [&] {
+    write_for(archive, task, patience, [&] {
       there.entry =
           archive::create_entry(archive, there.position, own, std::exchange(absent, false), patience);
     });
     const auto copy = [&, there] {
-      write_with_reserve(archive, task, patience,
-                         [&] { archive::copy_entry(archive, there, there.entry == own, patience); });
+      write_for(archive, task, patience,
+                [&] { archive::copy_entry(archive, there, there.entry == own, patience); });
     };
     if (there.entry == own) {
       own_head = std::async([copy] { return attempt(copy); });
@@ -318,7 +281,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   if (result.superseded) return result;
   if (known.reserved > task.incarnation)
     archive::renew_reservation(archive, known.reserved, result.position - 1, patience);
-  write_with_reserve(archive, task, patience, [&] {
+  write_for(archive, task, patience, [&] {
     client::write_record_copies(archive, task.incarnation, task.payload, patience, &result.stale_copies);
   });
   if (beside) own_head.get().value();
@@ -353,7 +316,7 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
   const auto gap =
       unreadable ? damaged->position : archive::find_gap(archive, task.start, task.end, patience);
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
-  if (!gap) keep_reserve(archive, patience);
+  if (!gap) archive::keep_reserve(archive, patience);
   // A full archive has no room for them.
   if (!gap && !damaged) (void)attempt([&] { old.write_copies(task.incarnation, task.end); });
   is_own &= !damaged;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "archive/incarnations.hpp"
+#include "archive/reserve.hpp"
 #include "node/tasks/log_tasks.hpp"
 #include "node/tasks/repair.hpp"
 #include "node/tasks/sweep.hpp"
@@ -33,6 +34,7 @@ void TaskRunner::start(commit::TaskId id, commit::Task task,
     const Status status = result.ok() ? result.value().status : result.failure();
     if (!status.ok() && !source.stop_requested()) {
       watch_.doubt();
+      if (std::holds_alternative<commit::DrainTask>(task)) may_be_full_until_ = after(10min);
       constexpr std::array names = {
           "index build", "repair",         "drain", "publication", "sweep",
           "audit",       "check of packs", "pause", "bulletin",    "search for borrowed data"};
@@ -121,6 +123,9 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   const auto& share = std::get<commit::DrainTask>(task);
   // Otherwise a node whose archive is an older copy could take the same share in every try.
   if (!share.first_try) demand_log_end(*node_.archive, share.log_end, patience);
+  // Packs that took the reserve's room would leave none for the next prune.
+  if (!share.first_try || Clock::now() < may_be_full_until_.load())
+    archive::restore_reserve(*node_.archive, patience);
   return drain(node_, drains_, share, signals.hold, stop);
 }
 

@@ -47,6 +47,7 @@ class TaskRunner {
   ArchiveWatch& watch_;
   Indexer& indexer_;
   const Compare compare_;
+  std::atomic<Instant> may_be_full_until_;  ///< The archive, since a drain has failed.
   std::mutex mutex_;
   std::map<commit::TaskId, Signals> running_;
   // Apart, so that a slow archive never holds up a repair.
