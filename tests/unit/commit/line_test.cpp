@@ -563,6 +563,38 @@ TEST_F(Lines, ALostBranchLeavesTheOldLine) {
   EXPECT_EQ(shown(5).parent, 3);
 }
 
+TEST_F(Lines, ASaveOutdatesARestoreThoughItsIdWasOpenThen) {
+  const Saving in_place{.intent = {.folder = 7}};
+  begin(4, 110, {"first"});
+  restore(3, "second", 7);
+  save(4, 110, in_place);
+  change_coordinator();
+  save(5, 120, in_place);
+  EXPECT_EQ(point(), 5);
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, ABranchKeepsASaveWhoseIdWasOpenAtTheRestore) {
+  begin(9, 200, {"first"});
+  restore(3);
+  save(4, 110, branch);
+  save(5, 120, branch);
+  EXPECT_EQ(shown(5).parent, 4);
+  EXPECT_THAT(abandoned(), IsEmpty());
+}
+
+TEST_F(Lines, AnAbortBetweenTwoRestoresKeepsTheirOrder) {
+  begin(4, 110, {"first"});
+  restore(1, "second", 7);
+  Report taker = claim_of(100, "second");
+  taker.take_over = true;
+  report(0, taker);
+  settle();
+  restore(3, "second", 8);
+  save(5, 110, branch);
+  EXPECT_EQ(shown(5).parent, 3);
+}
+
 TEST_F(Lines, OutlivesTheRecordOfItsFork) {
   save(4, 70, branch);
   save(5, 80);
