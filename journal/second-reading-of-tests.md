@@ -74,4 +74,17 @@ Not read: the bodies of added unit tests, the scripts of the known bugs, the rel
 
 ## What was done
 
-The line for format 3 is back. The reader also named added tests that could fail by chance or pass for the wrong reason, and most of those were mended. The other "weaker" rows are still to do.
+The line for format 3 is back. The reader also named added tests that could fail by chance or pass for the wrong reason, and most of those were mended.
+
+The other "weaker" rows were put back later:
+
+| Row | What was done |
+|---|---|
+| The save's timeout | Both cases are staged up to six times, and one save must exit 6 |
+| The guards of changed memory | Two tests in `shard_sender_test.cpp` |
+| The refusal to evict a lending base, and MPICH's names | As proposed |
+| E1 | A tester (a model) recorded 279,795 events, 17,094 commits and 371 faults, with 562 purges while nodes ran, 15 power cuts under a directory archive, 20 full disks, racks, quotas and versions of up to 4.5 GB. Nothing was lost or wrong. It took five kinds of alarm for no bugs, and did not fully trace two. That was before the last fixes, and without `exec` or jumps of the clock |
+| E2 | As proposed |
+| E3 | As proposed, for nodes that serve. A retired node's shards go to others, so any full node still excuses those |
+| E27 | `save-misses-unflushed-writes` is back, and the twin as `twin-answers-with-a-copied-name`. The upgrade's script passes |
+| The runner of known bugs | Not changed. Its scripts show bugs that are open, so a retry can hide only that one has changed its words. It can pass no fix |
