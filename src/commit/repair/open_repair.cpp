@@ -24,7 +24,8 @@ void OpenRepair::advance(OpenVersions& versions) {
     const bool outdated = watch.upheavals != 0 && watch.upheavals != roster.upheavals();
     watch.due |=
         outdated || watch.groups != roster.map().stamp.groups || !name_open_loss(state_, version).empty();
-    const bool waits = !version.repair && (!version.trouble.ok() || version.awaits_prunes || version.index_wanted > 0);
+    const bool waits =
+        !version.repair && (!version.trouble.ok() || version.awaits_prunes || version.index_wanted > 0);
     const bool commits_next =
         version.finished() && !waits && state_.ledger.run(version.record.run).open.begin()->second == txn;
     // The commit's own repair takes over, as it goes first on the links and deals the work evenly.
