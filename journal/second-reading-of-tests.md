@@ -95,4 +95,4 @@ Another reader (a model) judged the changes since. It found three less strict, w
 Two failures came from a whole run of CI:
 
 - The simulator's seed 75 "commits past its quota". Its check still counted lost and unfit versions, which quotas now leave out on purpose. It now leaves them out too, even where no rule keeps them, so it is looser than the product. No second reader has seen that.
-- `test_in_an_outage_two_older_folders_stand_in_for_the_archive` failed in one of three builds: node 1 still waited 180 s after the outage. The cause has not been found, and the test is unchanged.
+- `test_in_an_outage_two_older_folders_stand_in_for_the_archive` failed in one of three builds: node 1 still waited 180 s after the outage. See [the likely cause](bugs/late-table-of-mounts.md).

@@ -229,18 +229,21 @@ void FolderMounts::keep_archive_told(const std::stop_token& stop) {
     continue;
 
   MountTable archived;
+  // A write may land after the next coordinator's, so its writer looks again, in office or not.
+  bool has_written = false;
   for (Instant review; sleep_for(period, stop);) {
     const RelayHost::Contact contact = relay_.contact();
-    if (!contact.in_touch || contact.coordinator.coordinator != node_.self || !contact.halted.empty())
-      continue;
+    if (!contact.in_touch || !contact.halted.empty()) continue;
+    if (contact.coordinator.coordinator != node_.self && !has_written) continue;
     if (const MountTable known = memory().known;
-        known.empty() || (known == archived && Clock::now() < review))
+        known.empty() || (known == archived && Clock::now() < review && !has_written))
       continue;
     auto written = attempt([&] {
       if (!archive_.names_cluster(patience)) return false;
       const MountTable found = read_archive(patience);
       MountTable known = memory().known;
-      if (known != found)
+      has_written = known != found;
+      if (has_written)
         node_.archive->put(archive::mounts_name, {Buffer::copy_of(bytes_of(seal(known)))}, patience);
       archived = std::move(known);
       review = after(archive_review);
