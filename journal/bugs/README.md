@@ -19,6 +19,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [In an outage, two new disks abort a save on a base that can still be read](two-new-disks-in-turn-abort-an-heir.md)
 - [Python's queue dropped a get that came during another thread's wait](python-queue-drops-another-threads-get.md)
 - [A former coordinator's table of mounts could replace a newer one](late-table-of-mounts.md)
+- [Three fixes of `exec` took in too much](exec-guesses-too-widely.md)
 - [A steady `save` was aborted for making no progress](busy-save-misses-deadline.md)
 - [After a job's first commit, a child's save mixed two tries](child-saves-an-earlier-try.md)
 - [A jump of the clock made the store forget a job's tries](clock-jump-forgets-tries.md)
