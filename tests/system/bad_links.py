@@ -5,9 +5,8 @@ import json
 import sys
 from pathlib import Path
 
-from faults.cluster import wait_for
 from faults.hosts import HostedCluster, address_of, configure
-from support import MiB, content
+from support import MiB, answered, content
 
 with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as cluster:
     cluster.create(256 * MiB, 600, in_racks=False)
@@ -47,7 +46,7 @@ with contextlib.closing(HostedCluster(Path(sys.argv[1]), 6, stallable=False)) as
         configure([*cluster.on_host(host), "/usr/sbin/nft", "-f", "-"], "delete table ip lossy\n")
     cluster.wait_healthy()
     # A shard cannot be checked while the connection to it is still down.
-    wait_for("every shard to answer", lambda: cluster.run("verify", "r", 1, code=None).code == 0)
+    answered(lambda: cluster.spawn("verify", "r", 1))
     logs = "".join(log.read_text() for log in cluster.dir.glob("logs/node-*.log"))
     if "could not store it: too few nodes took" in logs:
         print("a builder's pages met the bad links")

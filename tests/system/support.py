@@ -64,6 +64,18 @@ def start_rank(cluster: Cluster, run: str, version: int, rank: int, ranks: int, 
                      key=f"rank-{rank}")
 
 
+def answered(spawn: Callable[[], Command], code: int = 0) -> Command:
+    """Runs a command again only while it exits 6. Its first verdict must be that code."""
+    def verdict() -> Command | None:
+        done = spawn().finish(None)
+        assert done.code in (code, UNAVAILABLE), f"{done.argv} exited {done.code}: {done.err}{done.text}"
+        return done if done.code == code else None
+
+    done = wait_for("an answer", verdict)
+    assert done
+    return done
+
+
 def check(cluster: Cluster, run: str, version: int, size: int, key: str = "data") -> None:
     same = cluster.run("get", run, version, key).out == content(run, version, size, key)
     assert same, f"wrong bytes in {key} of version {version}"
@@ -90,6 +102,17 @@ def put_cold(cluster: Cluster, run: str, version: int, size: int) -> None:
     put(cluster, run, version, size)
     cluster.run("persist", run, version)
     cluster.run("evict", run, version)
+
+
+def evict_wholly(cluster: Cluster, run: str, version: int, packs: Iterable[Path]) -> None:
+    """`cairn evict` passes over a node that counts as down, as a sound one may on a busy machine."""
+    txn, = {pack.parent.name for pack in packs}
+
+    def is_gone() -> bool:
+        cluster.run("evict", run, version)
+        return not any(cluster.dir.glob(f"node-*/shards/{txn}-*"))
+
+    wait_for("every node to evict it", is_gone)
 
 
 def fill(cluster: Cluster, run: str, first: int, size: int = LARGE) -> list[int]:

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (INVALID, NOT_FOUND, MiB, Start, block, check, content, drain_held, fail, info, job_of,
-                     put, put_cold, shard_files, succeed)
+from support import (INVALID, NOT_FOUND, MiB, Start, block, check, content, drain_held, evict_wholly, fail, info,
+                     job_of, put, put_cold, shard_files, succeed)
 
 
 def archived_packs(cluster: Cluster) -> dict[Path, bytes]:
@@ -98,7 +98,7 @@ def test_nor_does_one_among_many_that_stay(cluster: Cluster) -> None:
     purged = set(archived_packs(cluster)) - before
     put(cluster, "records", 102, 1000, "--job", "later")
     cluster.run("persist", "records", 102)
-    cluster.run("evict", "records", 101)
+    evict_wholly(cluster, "records", 101, purged)
     for pack in purged:
         pack.unlink()
     cluster.run("prune", "records", "--keep-last", 100)

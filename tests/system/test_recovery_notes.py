@@ -28,6 +28,9 @@ def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start, lost_again: b
         cluster.run("recover", "--yes")
     for version in (4, 5, 6):  # The archive would be the same if 6 had committed in the last moment.
         assert "up to version 5" in cluster.run("outcome", "r", version, "--job", "the-writer", code=1).err
+    for version, attempt in (6, 0), (5, 2):  # Neither began, and no end may be made up for them.
+        asked = cluster.run("outcome", "r", version, "--job", "the-writer", "--attempt", attempt, code=1)
+        assert "cannot tell" in asked.err
     put(cluster, "r", 1, KiB, "--job", "another")
     cluster.run("outcome", "r", 1, "--job", "another")
     cluster.run("outcome", "r", 6, "--job", "another", code=NOT_FOUND)
@@ -45,6 +48,7 @@ def test_so_may_one_that_the_archive_had_not_heard_of(start: Start) -> None:
     cluster.run("recover", "--yes")
     cluster.run("outcome", "r", 1, "--job", "the-writer")
     assert "cannot tell" in cluster.run("outcome", "r", 2, "--job", "the-writer", code=1).err
+    cluster.run("outcome", "r", 1, "--job", "the-writer", "--attempt", 1, code=NOT_FOUND)
 
 
 def test_a_deletion_that_is_undone_is_named(start: Start, tmp_path: Path) -> None:

@@ -5,8 +5,8 @@ import os
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, Command, wait_for
-from support import INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, block, put
+from faults.cluster import BIN, Cluster, Command
+from support import INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, answered, block, put
 from test_log import USER
 from trees import spawn
 
@@ -24,14 +24,16 @@ class Site:
             (top / name).write_text(f'#!/bin/sh\n[ -z "$SQUEUE_PARTITION" ] || exit 0\n{script}\n')
             (top / name).chmod(0o755)
 
-    def call(self, job: dict[str, str], verb: str, *args: object, code: int = 0) -> str:
-        return spawn(self.cluster, verb, self.run, *args, env=self.env | job).finish(code).err
+    def call(self, job: dict[str, str], verb: str, *args: object) -> None:
+        spawn(self.cluster, verb, self.run, *args, env=self.env | job).finish()
 
     def save(self, job: dict[str, str]) -> None:
         self.call(job, "put", "next", block(self.cluster, "state", b"state"))
 
     def remove(self, code: int, *flags: str, job: dict[str, str] | None = None) -> str:
-        said = self.call(job or {}, "rm", "--all", "--yes", *flags, code=code)
+        """On a busy machine, `rm` may first give up on a slow answer of Slurm's."""
+        argv = "rm", self.run, "--all", "--yes", *flags
+        said = answered(lambda: spawn(self.cluster, *argv, env=self.env | (job or {})), code).err
         self.cluster.run("get", self.run, 1, "state", code=0 if code else NOT_FOUND)
         return said
 
@@ -106,13 +108,7 @@ def test_the_job_may_start_while_slurm_is_asked(shared: Cluster, run: str, tmp_p
     restore = f"SLURM_JOB_ID=7 '{BIN}/cairn' restore {run} restart '{tmp_path}/out' >/dev/null 2>&1"
     site = Site(shared, run, tmp_path, f'case "$*" in *--jobs=7) echo RUNNING {USER};; *) {restore}; esac')
     site.save({"SLURM_JOB_ID": "8"})
-
-    def is_refused() -> bool:  # On a busy machine, `rm` may first give up on the slow answer.
-        removal = spawn(shared, "rm", run, "--all", "--yes", env=site.env).finish(None)
-        assert removal.code in (REFUSED, UNAVAILABLE)
-        return "still in Slurm's queue" in removal.err
-
-    wait_for("the refusal", is_refused)
+    assert "still in Slurm's queue" in site.remove(REFUSED)
 
 
 def test_a_job_of_any_scheduler_deletes_its_own_run(shared: Cluster, run: str, tmp_path: Path) -> None:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command, wait_for
-from support import ABORTED, UNAVAILABLE, MiB, content, put_cold
+from support import ABORTED, UNAVAILABLE, MiB, Start, content, evict_wholly, put_cold
 from test_changing_files import preloading
 from trees import spawn, write
 
@@ -49,20 +49,23 @@ def test_a_directory_that_hangs_is_unavailable(start: Callable[..., Cluster], tm
 
 
 @pytest.mark.parametrize("large", ["index", "list"])
-def test_the_timeout_of_a_save_covers_its_base(cluster: Cluster, tmp_path: Path, large: str) -> None:
-    """The base takes over 30 s to read. If even the look at it is slow, the save does without."""
+def test_the_timeout_of_a_save_covers_its_base(start: Start, tmp_path: Path, large: str) -> None:
+    """The base takes over 30 s to read. If the archive seems silent for 2 s, the save does without. At this
+    rate only a stall can cause that. Each try has a new cluster, as it leaves a drain and a warm base."""
     tree = write(tmp_path / "tree", {"file": b"1"})
-    for path in (tree / os.urandom(100).hex() for _ in range(3000)):
+    for path in (tree / os.urandom(100).hex() for _ in range(9000)):
         path.write_bytes(b"1") if large == "index" else path.mkdir()
-    cluster.run("save", "r", 1, tree)
-    cluster.run("persist", "r", 1)
-    cluster.run("evict", "r", 1)
-    cluster.run("up", cluster.dir, "--archive-rate", "10kB/s")
-    for version in range(2, 8):
-        slow = cluster.spawn("save", "r", version, tree, "--base", 1, "--timeout", "8s")
+    for _ in range(6):
+        cluster = start("--nodes", 6, "--capacity", "768MiB")
+        cluster.run("save", "r", 1, tree)
+        cluster.run("persist", "r", 1)
+        evict_wholly(cluster, "r", 1, set((cluster.dir / "archive").rglob("data/*/*")))
+        cluster.set_archive("rate=30kB/s")
+        slow = cluster.spawn("save", "r", 2, tree, "--base", 1, "--timeout", "8s")
         if slow.finish(None, limit_s=20).code == UNAVAILABLE:
             return
         assert slow.code == 0 and "everything is sent" in slow.err, slow.err
+        cluster.close()
     pytest.fail("no save met its timeout")
 
 

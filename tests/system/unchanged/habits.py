@@ -102,7 +102,8 @@ class Solver:
             self.do(os.system, f"mv chk.tmp chk.{self.step}")
         elif RANK == 0:
             self.do(os.rename, "chk.tmp", f"chk.{self.step}")
-        while HABIT == "moves_by_child":  # A slow look for such things puts off the next.
+        # A slow look for such things puts off the next at a barrier, but not the watchers' after 10 s.
+        for _ in range(150 if HABIT == "moves_by_child" else 0):
             time.sleep(0.2)
             WORLD.Barrier()
         if RANK == 0 and HABIT == "keeps_two" and self.step > 2:
