@@ -2,7 +2,7 @@
 
 In 0.3.0 `persisted` was a fact about the past. After a purge took a version's packs, `persist` exited 0, `evict` dropped the last copy,
 `save --base` borrowed the missing pack for ever, and status was healthy with the restart point gone. The audit looked at one pack of a version,
-and its finding fed only a message. `tests/system/test_lost_packs.py` shows each of these on 0.3.0.
+and its finding fed only a message. The system tests that use `purges.py` show each of these on 0.3.0.
 
 ## Where the knowledge goes
 

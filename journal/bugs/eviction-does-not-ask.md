@@ -15,7 +15,7 @@ A loss goes into the record, so the version is kept and drained again. A look ho
 
 **This fix had bugs of its own:** it [gave up on its look](eviction-gives-up-on-its-look.md), [charged the wait to writers](eviction-wait-is-not-the-stores.md), and [hung a node's stop](node-with-full-buffer-never-stops.md).
 
-**Test.** `test_eviction_for_room_looks_before_it_drops_the_last_copy`, `test_a_small_version_is_looked_for_before_it_is_evicted` and `test_an_outage_holds_up_eviction_for_room_only_once` in tests/system/test_lost_packs.py.
+**Test.** `test_eviction_for_room_looks_before_it_drops_the_last_copy`, `test_a_small_version_is_looked_for_before_it_is_evicted` and `test_an_outage_holds_up_eviction_for_room_only_once` in tests/system/test_eviction_looks.py.
 
 **Cost.** The first write into a full buffer waits for one look.
 

@@ -8,4 +8,4 @@
 
 **Fix.** Both use `with_kept`. A write that needs the kept room has no known wait, since the drain does not free it.
 
-**Test.** `test_advice_does_not_count_what_is_kept_as_free` in tests/system/test_lost_packs.py. **Cost.** None.
+**Test.** `test_advice_does_not_count_what_is_kept_as_free` in tests/system/test_draining_again.py. **Cost.** None.

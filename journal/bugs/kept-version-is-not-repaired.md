@@ -9,6 +9,6 @@
 **Fix.** Whatever nodes are told to keep is surveyed at once, and again after each loss, like an unpersisted version. Segments that the buffer can no longer give are left out, so nothing evicted is fetched back.
 A lone staged copy gets no shards: they would more than double the kept room, which the version that ends the keeping needs.
 
-**Test.** `test_what_is_drained_again_is_repaired_meanwhile` in tests/system/test_lost_packs.py.
+**Test.** `test_what_is_drained_again_is_repaired_meanwhile` in tests/system/test_draining_again.py.
 
 **Cost.** A survey of each kept version, and `cairn wait` waits for it.

@@ -14,7 +14,7 @@ import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 
-pytest.register_assert_rewrite("support")
+pytest.register_assert_rewrite("purges", "support")
 
 import deaths  # noqa: E402
 import queue_order  # noqa: E402

@@ -2,8 +2,8 @@
 
 import pytest
 from faults.cluster import Cluster, wait_for
+from purges import check_alone, packs
 from support import MiB, largest, put
-from test_lost_packs import check_alone, packs
 from test_partial_outage import NODES, Relay, cluster, relay, save
 
 __all__ = ["cluster", "relay"]

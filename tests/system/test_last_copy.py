@@ -6,14 +6,11 @@ import time
 
 import pytest
 from faults.cluster import Cluster, wait_for
+from purges import FLAGS, Folder, alone, check_alone, cluster, delete, packs, put_persisted, wait_unhealthy
 from support import (REFUSED, UNAVAILABLE, MiB, Start, block, check, content, damage, drain_held, info,
                      largest, node_statuses, put, put_cold, start_rank, wait_state)
-from test_lost_packs import FLAGS, Folder, alone, check_alone, delete, packs, put_persisted, wait_unhealthy
 
-
-@pytest.fixture
-def cluster(start: Start) -> Cluster:
-    return start(*FLAGS)
+__all__ = ["cluster"]
 
 
 def test_a_restart_point_is_read_back_before_writers_evict_it(cluster: Cluster) -> None:

@@ -2,16 +2,13 @@
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (ABORTED, REFUSED, MiB, Start, begin_and_put, block, commit, content, damage, digests,
+from purges import Folder, cluster, delete, packs, put_persisted
+from support import (ABORTED, REFUSED, MiB, begin_and_put, block, commit, content, damage, digests,
                      drain_held, fail, info, job_of, largest, newest, put_cold, shard_files, start_put,
                      start_rank, wait_state)
-from test_lost_packs import FLAGS, Folder, delete, packs, put_persisted
 from test_reuse import save
 
-
-@pytest.fixture
-def cluster(start: Start) -> Cluster:
-    return start(*FLAGS)
+__all__ = ["cluster"]
 
 
 def test_no_version_commits_on_a_purge_that_nobody_has_noticed(cluster: Cluster) -> None:

@@ -4,8 +4,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (INVALID, NOT_FOUND, MiB, Start, block, check, content, drain_held, evict_wholly, fail, info,
-                     job_of, put, put_cold, shard_files, succeed)
+from support import (INVALID, NOT_FOUND, MiB, Start, block, check, content, drain_held, evict_wholly, fail,
+                     info, job_of, put, put_cold, shard_files, succeed)
 
 
 def archived_packs(cluster: Cluster) -> dict[Path, bytes]:
