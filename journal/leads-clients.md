@@ -45,5 +45,6 @@ Testers (models) suspected these in 0.5.0. "Ran" means on the real programs of 0
 | Another user's record fails each later restore | Read | None. `Folder::remove` never fails |
 | A solver starts on a restore that failed while moving | Read | None. The restore has failed, and left its mark. No call replaces many names at once |
 | `cairn mount` by another user than root | Not run | `/dev/fuse` is closed to them on the test machine |
+| One thread's exception drops the others' queued gets | Ran | [Fixed](bugs/python-queue-drops-another-threads-get.md#a-second-case-a-thread-that-gave-up-dropped-the-others-gets) |
 
 The restart that [spinning ranks slow down](testing-the-hosts-proxy.md) has no script. Its only sign is a ratio of times on a core that they fill, which a shared machine cannot judge. Its cure is work on speed.

@@ -1,6 +1,8 @@
 """Gets that only queue."""
 
 import threading
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import numpy as np
@@ -64,3 +66,58 @@ def test_a_get_during_another_threads_wait_is_not_dropped() -> None:
     assert queue.wait() == ["a"]
     other.join()
     assert queue.wait() == ["b"]
+
+
+def leave_by_an_exception(queue: cairn.GetQueue) -> None:
+    with pytest.raises(ZeroDivisionError), queue:
+        queue.get("absent")
+        raise ZeroDivisionError
+
+
+def leave_after_a_failed_wait(queue: cairn.GetQueue) -> None:
+    with queue, pytest.raises(cairn.NotFound):
+        queue.get("absent")
+        queue.wait()
+
+
+def start_anew_after_a_failed_wait(queue: cairn.GetQueue) -> None:
+    queue.get("absent")
+    with pytest.raises(cairn.NotFound):
+        queue.wait()
+    queue.get("b")
+    got, = queue.wait()
+    assert_same(got, noise(4))
+
+
+GIVING_UP = [leave_by_an_exception, leave_after_a_failed_wait, start_anew_after_a_failed_wait]
+
+
+@pytest.mark.parametrize("give_up", GIVING_UP)
+def test_a_thread_that_gives_up_leaves_the_gets_of_others(run: cairn.Run,
+                                                          give_up: Callable[[cairn.GetQueue], None]) -> None:
+    own, helpers = np.zeros(3), np.zeros(4)
+    with ThreadPoolExecutor(1) as helper, ThreadPoolExecutor(1) as other:
+        with save(run, a=noise(3), b=noise(4)).queue() as queue:
+            queue.get("a", own)
+            helper.submit(queue.get, "b", helpers).result()
+            other.submit(give_up, queue).result()
+    assert_same(own, noise(3))
+    assert_same(helpers, noise(4))
+
+
+def test_another_threads_failed_wait_does_not_end_a_block_in_silence(run: cairn.Run) -> None:
+    queue = save(run, a=noise(3)).queue()
+    with ThreadPoolExecutor(1) as other, pytest.raises(cairn.NotFound), queue:
+        queue.get("absent")
+        assert isinstance(other.submit(queue.wait).exception(), cairn.NotFound)
+
+
+def test_a_pool_starts_a_new_list_for_the_thread_that_waits(run: cairn.Run) -> None:
+    queue = save(run, a=noise(3)).queue()
+    with ThreadPoolExecutor(1) as pool:
+        pool.submit(queue.get, "absent").result()
+        with pytest.raises(cairn.NotFound):
+            queue.wait()
+        pool.submit(queue.get, "a").result()
+    got, = queue.wait()
+    assert_same(got, noise(3))
