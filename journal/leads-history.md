@@ -9,7 +9,7 @@ These suspicions were about 0.5.0. "Ran" means a try on real processes, and "tes
 | `mark step:N unfit` misses abandoned versions | Test | Fixed earlier: `test_a_step_is_unfit_in_abandoned_versions_too` |
 | A repeated save gets the old verdict, with no word of `--attempt` | Ran | [Fixed](bugs/old-verdicts-mislead.md) |
 | A meeting's refusal is lost in a failover | Unit test | [The message is fixed](bugs/old-verdicts-mislead.md), and the wait stays |
-| Two launches under one token pair crosswise | Ran | True: with a commit between the two meetings, one launch restored steps 1 and 2, and saved them together. No promise is broken, as each launch must have a new token. The calls equal those of one job that restores twice |
+| Two launches under one token pair crosswise | Ran | Programs are safe: their tickets differ, so the save is aborted. So are commands whose launches share their folders. With a commit between the two meetings, and other folders for each launch, one restored steps 1 and 2 and saved them together. No promise is broken, as each launch must have a new token. To see it would take a stored entry for each rank and folder |
 | A restore under a reader's credential is not noted | Ran | None. A reader must not change what a writer may save. The refusal names `trust`, which works, and the guide now lists the case |
 | Forked children count as one job | Ran | None. That is how a program leaves its saves to children. A lower step is still refused |
 | A read of a deleted run counts for the new one, by a `Store` or by `restore` | Ran both | None now: both saves are refused |
@@ -41,3 +41,4 @@ These suspicions were about 0.5.0. "Ran" means a try on real processes, and "tes
 | A silent node honours a revoked credential | Test | [Fixed earlier](bugs/cut-off-node-serves-the-revoked.md) |
 | A secret that a group can read is accepted | Ran | None: [that is how a project shares one](bugs/client-takes-the-room-of-repairs.md) |
 | Plain text through a forwarded port | Ran | None. The handshake was refused, and not even the run's name passed |
+| A restore is misdated after its job's newest version was deleted | Ran | None by `rm`, which spares the newest. But so it was after a loss: [fixed](bugs/lost-save-outdates-a-restore.md) |

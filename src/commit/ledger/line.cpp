@@ -74,6 +74,13 @@ const Record* committed_as(const Ledger& ledger, const Ledger::Run& run, Version
   return nullptr;
 }
 
+VersionId highest_committed(const Ledger& ledger, const Ledger::Run& run) {
+  for (const VersionId version : run.attempts | std::views::keys | std::views::reverse) {
+    if (committed_as(ledger, run, version) != nullptr) return version;
+  }
+  return 0;
+}
+
 const Record& original_of(const Ledger& ledger, const Record& version) {
   const Record* original = &version;
   while (const Record* base = original->inherits() ? ledger.find(original->base.value().txn) : nullptr) {

@@ -46,6 +46,8 @@ class RunLine {
 const Record* newest_of(const Ledger& ledger, const Ledger::Run& run);
 /// The record under which that ID has last committed, whatever has become of it since. Null if there is none.
 const Record* committed_as(const Ledger& ledger, const Ledger::Run& run, VersionId version);
+/// The highest such ID, or 0.
+VersionId highest_committed(const Ledger& ledger, const Ledger::Run& run);
 /// The version whose bytes `rewind` has copied into this one, in any number of turns. Otherwise this one.
 const Record& original_of(const Ledger& ledger, const Record& version);
 

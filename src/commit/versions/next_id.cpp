@@ -1,21 +1,11 @@
 #include "commit/versions/next_id.hpp"
 
-#include <ranges>
-
 #include "base/text.hpp"
+#include "commit/ledger/line.hpp"
 #include "commit/versions/tickets.hpp"
 
 namespace cairn::commit {
 namespace {
-
-// Lost and pruned versions count, so that no ID names two states that readers have seen.
-VersionId highest_committed(const Ledger& ledger, const Ledger::Run& run) {
-  const auto committed = [&](TxnId txn) { return ledger.at(txn).revision > 0; };
-  for (const auto& [version, txns] : std::views::reverse(run.attempts)) {
-    if (std::ranges::any_of(txns, committed)) return version;
-  }
-  return 0;
-}
 
 // An attempt that may be the asker's own is not passed over, even if it was aborted: a late rank would
 // otherwise put its part into the version after it.
@@ -55,6 +45,7 @@ NextChoice next_id(const Ledger& ledger, const OpenVersions& versions, const que
   const MeetingId ticket = ticket_of(ledger, query.run, query.job, query.ticket);
   const Record* begun = ledger.find(query.begun);
   const VersionId after = begun != nullptr && is_grave(begun->run) ? 0 : query.after;
+  // Lost and pruned versions count, so that no ID names two states that readers have seen.
   VersionId id = std::max(after, highest_committed(ledger, ledger.run(query.run)));
   while (++id != 0) {
     const Record* tried = ledger.find(query.run, id, query.job, std::nullopt);

@@ -563,6 +563,25 @@ TEST_F(Lines, ALostBranchLeavesTheOldLine) {
   EXPECT_EQ(shown(5).parent, 3);
 }
 
+TEST_F(Lines, ARestoreOutdatesItsJobsLostSave) {
+  ask(query::Lose{shown(3).txn, "gone"});
+  restore(1, "first", 7);
+  EXPECT_THAT(refusal(4, 120, {.job = "first", .intent = {.folder = 7}}), HasSubstr("older than"));
+  save(4, 120, {.job = "first", .history = History::branch, .intent = {.folder = 7}});
+  EXPECT_EQ(shown(4).parent, 1);
+  EXPECT_THAT(abandoned(), ElementsAre(2));
+}
+
+TEST_F(Lines, ASaveOutdatesItsJobsLostOnesWithHigherIds) {
+  const Saving own_id{.job = "first", .judged = false, .intent = {.folder = 7}};
+  for (const VersionId id : {10U, 20U}) save(id, 100 + id, own_id);
+  for (const VersionId id : {20U, 10U}) ask(query::Lose{shown(id).txn, "gone"});
+  restore(3, "first", 7);
+  for (const VersionId id : {5U, 15U, 25U}) save(id, 100 + id, own_id);
+  EXPECT_EQ(shown(15).parent, 5);
+  EXPECT_EQ(shown(25).parent, 15);
+}
+
 TEST_F(Lines, ASaveOutdatesARestoreThoughItsIdWasOpenThen) {
   const Saving in_place{.intent = {.folder = 7}};
   begin(4, 110, {"first"});
