@@ -164,6 +164,18 @@ def test_a_deleted_marker_leaves_its_checkpoint(site: Site, names: str, left: st
     assert site.files(site.fit()[-1]) == {left: b"whole"}
 
 
+@pytest.mark.parametrize("names", ["chk.cells.1", "chk.dust chk.cells.0"])
+def test_the_rest_of_a_deleted_checkpoint_is_no_version(site: Site, names: str) -> None:
+    site.exec(1, FLAGS, *CASES, "deletes_before_it_writes", *names.split())
+    assert site.fit() == [1]
+
+
+@pytest.mark.parametrize(("which", "last"), [("new", "'chk.3': 3"), ("old", "'chk': 3")])
+def test_a_kept_folder_is_in_a_renames_way(site: Site, which: str, last: str) -> None:
+    outputs = [site.exec(1, FLAGS, *CASES, "seeks_a_free_name", which) for _ in range(4)]
+    assert "'chk.1': 1, 'chk.2': 2" in outputs[-1] and last in outputs[-1]
+
+
 def test_a_backup_that_was_deleted_is_in_no_renames_way(site: Site) -> None:
     for _ in 1, 2, 3:
         site.exec(1, FLAGS, *CASES, "deletes_its_backup_last")
@@ -186,6 +198,17 @@ def test_a_new_number_of_ranks_proves_the_end_again(site: Site) -> None:
 def test_a_meeting_waits_for_the_threads_that_write(site: Site) -> None:
     site.exec(2, ["--match", "chk*", "--end", "chk*"], *CASES, "writes_in_threads")
     assert site.saved() == [1, 2] and sorted(site.files(2)) == ["chk.2.0", "chk.2.1"]
+
+
+def test_a_meeting_waits_for_no_thread_that_is_not_there(site: Site) -> None:
+    def meanwhile() -> None:
+        wait_for("the third version", lambda: len(site.fit()) == 3)
+        (site.folder / "enough").touch()
+
+    site.meanwhile = meanwhile
+    site.exec(2, ["--match", "chk*", "--end", "chk*"], *CASES, "starts_a_thread_for_each_file")
+    assert [sorted(site.files(version)) for version in site.fit()] == [
+        ["chk.1.0", "chk.1.1"], ["chk.2.0", "chk.2.1"], ["chk.3.0"]]
 
 
 def test_a_side_file_keeps_no_later_folder(site: Site) -> None:

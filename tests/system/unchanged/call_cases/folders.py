@@ -1,9 +1,12 @@
 """Programs that meet real files, or count on what an earlier job left."""
 
+import errno
+import itertools
 import os
 import shutil
 import signal
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -186,6 +189,38 @@ def deletes_its_backup_last() -> None:
 
 
 @case
+def seeks_a_free_name() -> None:
+    """For the new checkpoint, or for the one before."""
+    def rename(source: str) -> None:
+        for number in itertools.count(1):
+            try:
+                return os.rename(source, f"chk.{number}")
+            except OSError as error:
+                assert error.errno == errno.ENOTEMPTY
+
+    steps = {file.parent.name: int(file.read_text()) for file in sorted(Path().glob("chk*/state"))}
+    got(steps)
+    if sys.argv[2] == "old" and steps:
+        rename("chk")
+    os.mkdir("chk")
+    Path("chk/state").write_text(str(len(steps) + 1))
+    if sys.argv[2] == "new":
+        rename("chk")
+    end()
+
+
+@case
+def deletes_before_it_writes() -> None:
+    """The second checkpoint gets no further than that."""
+    for name, text in ("chk.head", "head"), ("chk.cells.0", "cells"), ("chk.cells.1", ""), ("chk.dust", ""):
+        Path(name).write_text(text)
+    end()
+    for name in sys.argv[2:]:
+        os.remove(name)
+    WORLD.Barrier()
+
+
+@case
 def marks_as_unfinished() -> None:
     save("chk.1")
     Path("chk.2.busy").touch()
@@ -219,3 +254,25 @@ def writes_in_threads() -> None:
             if WORLD.rank in ranks:
                 pool.submit(Path(f"chk.{step}.{WORLD.rank}").write_text, "part").result()
             WORLD.Barrier()
+
+
+@case
+def starts_a_thread_for_each_file() -> None:
+    """Rank 1's thread is slow in the second checkpoint, and it has none in the third."""
+    def write(step: int, may_begin: threading.Event) -> None:
+        may_begin.wait()
+        Path(f"chk.{step}.{WORLD.rank}").write_text("part")
+
+    for step in 1, 2, 3:
+        writer = threading.Thread(target=write, args=[step, may_begin := threading.Event()])
+        is_idle = (step, WORLD.rank) == (3, 1)
+        if not is_idle:
+            writer.start()
+        for turn in [0, 1] if step == 2 else [WORLD.rank]:
+            if turn == WORLD.rank and not is_idle:
+                may_begin.set()
+                writer.join()
+            WORLD.Barrier()
+    while not WORLD.bcast(os.path.exists("enough")):
+        time.sleep(0.01)
+        WORLD.Barrier()
