@@ -96,3 +96,25 @@ Two failures came from a whole run of CI:
 
 - The simulator's seed 75 "commits past its quota". Its check still counted lost and unfit versions, which quotas now leave out on purpose. It now leaves them out too, even where no rule keeps them, so it is looser than the product. No second reader has seen that.
 - `test_in_an_outage_two_older_folders_stand_in_for_the_archive` failed in one of three builds: node 1 still waited 180 s after the outage. See [the likely cause](bugs/late-table-of-mounts.md).
+
+## The simulator's quota check
+
+A reader (a model) who had not written it judged the check that was loosened for seed 75 of `--slow`.
+
+- **The product was right.** The commit there passes the quota only by unfit versions among the rule's last, which the manual does not count.
+- **The new check was weaker than the manual.** It left out every unfit version, with no rule, outside the rule's last, and without bound. It also counted abandoned ones, so a correct product could have failed it.
+- **It is replaced** by `Oracle::check_quota`, which follows the manual's sentence. The simulator has no readers that a rule spares, and its archive loses nothing, so those cases are only in unit tests.
+  4,600 seeds passed it, but only 10 of their 2,305 commits under a quota needed the exception. So unit tests now cover its edges.
+
+| Change to the product | The loosened check, in 200 seeds | The present one | `ArchiveQuota.*` |
+|---|---|---|---|
+| No archive quota | Fails | Fails | Fail |
+| Unfit versions do not count in a run with no rule | Passes | Fails | Pass |
+| What does not count is taken off twice | Passes | Passes | Fail |
+| A pinned unfit version does not count | Passes | Passes | Fail |
+| Nor does an unfit one outside the last | Passes | Passes | Fail |
+| No bound on what does not count | Passes | Passes | Fail |
+
+The reading found [one bug](bugs/deleted-version-is-still-excused.md), and one exception that the manual lacked: the version that a rule spares [after a possible fresh start](bugs/fresh-start-without-steps-prunes-the-run.md).
+
+The simulator's limit of silence is now `node_silence * least_silence_factor`, and no longer asks the product's `silence_among`.

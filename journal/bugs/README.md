@@ -511,6 +511,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Going back locked a run out of its quota](going-back-fills-the-quota.md)
 - [`reuse` locked a run out of its quota](reuse-fills-the-quota.md)
 - [What a second heir borrowed was not counted](second-heir-is-not-counted.md)
+- [A deleted version was left out of a quota twice](deleted-version-is-still-excused.md)
 - [Lost versions counted against the archive quota](lost-versions-fill-the-quota.md)
 - [A node that came back too small left a version short of parity](repair-finds-no-room.md)
 - [Nodes that all start on a wholly full file system stay down (open)](restart-on-a-full-file-system-stays-down.md)

@@ -16,17 +16,23 @@ std::string name_quota(std::string_view tier, std::uint64_t bytes, const std::st
   return fmt::format("the {} quota of {} for prefix {}", tier, format_size(bytes), quote(prefix));
 }
 
+/// The figure of a run that has just changed may be of versions that are gone, or that count again.
+enum class Excuses : std::uint8_t { last_known, current };
+
 // The owner cannot free what others read. But it may be the reader itself, so there is a bound.
-std::uint64_t kept_for_readers(const Ledger& ledger, const Quota& quota) {
+std::uint64_t excused(const Ledger& ledger, const Quota& quota, Excuses which) {
   std::uint64_t bytes = 0;
-  for (const auto& [run, kept] : ledger.kept_for_readers())
+  for (const auto& [run, kept] : ledger.beyond_rule()) {
+    if (which == Excuses::current && ledger.has_changed(run)) continue;
     bytes += covers(quota.prefix, run) && ledger.run(run).rule.keep ? kept : 0;
+  }
   return std::min(bytes, quota.archive_bytes.value());
 }
 
-std::uint64_t archive_left(const Ledger& ledger, const Quota& quota, std::uint64_t freed = 0) {
+std::uint64_t archive_left(const Ledger& ledger, const Quota& quota, std::uint64_t freed = 0,
+                           Excuses which = Excuses::last_known) {
   if (!quota.archive_bytes) return UINT64_MAX;
-  freed += kept_for_readers(ledger, quota);
+  freed += excused(ledger, quota, which);
   const std::uint64_t used = committed_usage(ledger, quota).archive_bytes;
   return *quota.archive_bytes - std::min(*quota.archive_bytes, used - std::min(used, freed));
 }
@@ -139,7 +145,9 @@ Status check_archive_quotas(const Ledger& ledger, const std::string& run, std::u
 
 Status check_archive_quotas(const Ledger& ledger, OpenVersion& version) {
   const Record& record = version.record;
-  version.awaits_prunes = record.totals.stored_bytes > archive_headroom(ledger, record.run);
+  version.awaits_prunes = std::ranges::any_of(quotas_over(ledger, record.run), [&](const Quota* quota) {
+    return record.totals.stored_bytes > archive_left(ledger, *quota, 0, Excuses::current);
+  });
   const bool waits =
       version.options.when_full != WhenFull::refuse && record.times.room_wait <= version.options.room_wait;
   return check_archive_quotas(ledger, record.run, record.totals.stored_bytes, waits);

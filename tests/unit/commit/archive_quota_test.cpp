@@ -38,8 +38,70 @@ struct ArchiveQuota : testing::Test, Rig {
     return verdicts.at(1).lender != TxnId::none;
   }
 
+  /// Of versions of 1 MiB under a quota of 4 MiB.
+  void keep_three_of(VersionId count, const std::set<VersionId>& unfit) {
+    for (VersionId id = 1; id <= count; ++id) {
+      Record record = persisted(id, MiB);
+      record.unfit = unfit.contains(id);
+      ledger.save(record);
+    }
+    ledger.save("run", Rule{Retention{3}, 1});
+    ledger.save(Quota{"run", {}, 4 * MiB});
+    store(ledger.take_changes());
+    fail_over();
+    settle();
+  }
+
+  void save(VersionId id) {
+    Report writer = writer_of(id, id);
+    writer.writing->options.history = History::trust;
+    report(0, writer);
+    settle();
+    writer = finished(writer);
+    writer.writing->receipt->totals = {.bytes = MiB, .stored_bytes = MiB};
+    report(0, writer);
+    settle();
+  }
+
+  State state_of(VersionId id) { return ask(query::Outcome{"run", id, "job"}).records.at(0).state; }
+
   Ledger ledger{catalog};
 };
+
+// No check of packs ends, so the rule cannot prune version 1.
+TEST_F(ArchiveQuota, DoesNotExcuseAnUnfitVersionThatHasJustBeenDeleted) {
+  keep_three_of(5, {3});
+  save(6);
+  ASSERT_EQ(state_of(6), State::finished);
+  ASSERT_TRUE(ask(query::Remove{"run", 3, txn_of(3)}).status.ok());
+  settle();
+  EXPECT_EQ(state_of(6), State::finished);
+  ASSERT_TRUE(ask(query::Remove{"run", 1, txn_of(1)}).status.ok());
+  settle();
+  EXPECT_EQ(state_of(6), State::committed);
+}
+
+TEST_F(ArchiveQuota, ExcusesAnUnfitVersionOnlyAmongTheRulesLast) {
+  keep_three_of(4, {2});
+  save(5);
+  EXPECT_EQ(state_of(5), State::committed);
+  ASSERT_TRUE(ask(query::Remove{"run", 1, txn_of(1)}).status.ok());
+  save(6);
+  EXPECT_NE(state_of(6), State::committed);
+}
+
+TEST_F(ArchiveQuota, ExcusesNoMoreThanItsOwnSize) {
+  keep_three_of(8, {2, 3, 4, 5, 6, 7, 8});
+  save(9);
+  EXPECT_EQ(verdicts.at(9).ending.code, Errc::buffer_full);
+}
+
+TEST_F(ArchiveQuota, CountsAnUnfitVersionThatIsPinned) {
+  keep_three_of(4, {2});
+  ASSERT_TRUE(ask(query::Mark{txn_of(2), {.pinned = true}}).status.ok());
+  save(5);
+  EXPECT_NE(state_of(5), State::committed);
+}
 
 TEST_F(ArchiveQuota, CountsALostVersionOnlyOnceItIsBack) {
   Record record = persisted(1, MiB);
