@@ -166,6 +166,15 @@ def test_pbs_tells_the_ranks_of_two_starts_apart(shared: Cluster, run: str, tmp_
     assert "second history" in said and "FIRST" not in said
 
 
+def test_lsf_tells_the_ranks_of_a_rerun_from_the_first(shared: Cluster, run: str, tmp_path: Path) -> None:
+    save = f"cairn save {run} next {write(tmp_path, {'state': 10})} --ranks 1 --step"
+    rank = ["env", "LSB_JOBID=7", "PMI_RANK=0", "PMI_SIZE=1"]
+    shell(shared, f"{save} 1", 0, *rank)
+    assert "second history" in shell(shared, f"{save} 2", REFUSED, *rank, "LSB_RESTART=Y").err
+    shell(shared, f"cairn restore {run} restart {tmp_path}; exit", 0, "env", "LSB_JOBID=7", "LSB_RESTART=Y")
+    shell(shared, f"{save} 2", 0, *rank, "LSB_RESTART=Y")
+
+
 @pytest.mark.parametrize("way_out", ["catches up", "mark", "restores", "trust"])
 def test_a_fresh_start_without_steps_prunes_no_longer_line(shared: Cluster, run: str, tmp_path: Path,
                                                            way_out: str) -> None:
