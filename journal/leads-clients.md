@@ -23,14 +23,14 @@ Testers (models) suspected these in 0.5.0. "Ran" means on the real programs of 0
 | Nothing decodes a frame before its reader | Read | Fixed before for `verify`. A commit still trusts its encoder |
 | `export` drops links and empty folders | Read | [Fixed before](bugs/export-drops-links.md) |
 | A failed export to HDF5 crashes its caller | Read | [Fixed before](bugs/failed-export-crashes-its-caller.md) |
-| A file is opened for writing after a restore's plan | Read | Fixed before: it looks again just before the move |
+| A file is opened for writing after a restore's plan | Ran | Fixed before: it looks again just before the move, and exits 7 |
 | One AMReX rank fails to read, and the others wait | Read | [Fixed before](analysts-tools.md), and still untested, as CI's AMReX has no MPI |
 | A fork during the spool's direct I/O | Ran | Not seen: 168 MB went through the spool beside 127 forks, and came back right. No old kernel was tried |
 | `status` of 10,000 runs outlasts its second | Ran | Not seen in 16 calls of up to 2.9 s in all, with 120 or 400 attributes a run. The second still holds for the question to the coordinator |
 | `save --exclude` leaves a link without its data | Ran | None. The user left that data out by name, and a link to an excluded log is common |
 | A refused `restore --archive` leaves a new, empty DIR | Ran | True, as the ranks meet there. It exits 7, and no file changes, as the manual says. Files that another host has open cannot be seen |
 | The mount's `step:N` mixes two versions | Ran | None. The name follows its step, as everywhere, and a folder that was entered keeps its version |
-| `step:N` of a lost version gives `ENOENT` | Read | None. That name means a fit version, and is "not found" for every command |
+| `step:N` of a lost version gives `ENOENT` | Ran `get` | None. That name means a fit version, and is "not found" for every command |
 | `array[-1]`, gaps and complex samples | Ran | None. Indices are coordinates, so `[1:-1]` is empty; cells outside are masked; a gap's sample is `None`; complex samples are whole |
 | Complex boxes on a base of pairs abort | Ran, on pairs that 0.6.0 wrote | None. The abort names the clash, and the changelog the step |
 | HDF5 gives a record of `r` and `i` as complex | Ran | None. The file has the record, and h5py reads every such record so |

@@ -1,6 +1,8 @@
 // Preloaded into a program, this stops it with SIGSTOP before its first read of $STOP_AT_FILE that starts
-// past the file's first MiB, and before its first look at the name "stop-here".
+// past the file's first MiB, and before its first look at the name "stop-here". With $STOP_AT_USER it also
+// stops as it asks for the user's name, which a command does just before it begins a version.
 #include <dlfcn.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -38,4 +40,11 @@ extern "C" int fstatat(int folder, const char* path, struct stat* about, int fla
   static std::atomic<bool> stopped = false;
   if (std::string_view(path) == "stop-here" && !stopped.exchange(true)) raise(SIGSTOP);
   return reinterpret_cast<decltype(fstatat)*>(dlsym(RTLD_NEXT, "fstatat"))(folder, path, about, flags);
+}
+
+extern "C" int getpwuid_r(uid_t user, passwd* entry, char* texts, std::size_t size, passwd** found) {
+  static std::atomic<bool> stopped = false;
+  if (std::getenv("STOP_AT_USER") != nullptr && !stopped.exchange(true)) raise(SIGSTOP);
+  const auto real = reinterpret_cast<decltype(getpwuid_r)*>(dlsym(RTLD_NEXT, "getpwuid_r"));
+  return real(user, entry, texts, size, found);
 }

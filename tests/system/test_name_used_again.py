@@ -4,6 +4,7 @@ import shutil
 import signal
 from pathlib import Path
 
+import pytest
 from faults.cluster import Cluster, is_stopped, wait_for
 from support import REFUSED, KiB, Start, block, content, put
 from test_changing_files import preloading
@@ -35,6 +36,23 @@ def test_a_save_does_not_inherit_from_a_base_that_it_has_not_compared(shared: Cl
     finally:
         saving.process.send_signal(signal.SIGCONT)
     assert "written anew" in saving.finish(REFUSED).err
+    assert shared.run("newest", run).text == "1\n"
+
+
+@pytest.mark.parametrize("flags", ["--base step:100", "--base 1 --erase a"])
+def test_a_put_does_not_inherit_from_a_base_that_it_has_not_looked_up(shared: Cluster, run: str,
+                                                                      tmp_path: Path, flags: str) -> None:
+    shared.run("save", run, 1, folder_of(tmp_path / "own", b"1"), "--step", 100)
+    shared.run("persist", run, 1)
+    putting = spawn(shared, "put", run, 2, block(shared, "more", b"x"), *flags.split(),
+                    env=preloading("stop_at_read") | {"STOP_AT_FILE": "", "STOP_AT_USER": ""})
+    try:
+        wait_for("the begin", lambda: is_stopped(putting.process.pid))
+        shared.run("rm", run, "--all", "--yes")
+        shared.run("save", run, 1, folder_of(tmp_path / "other", b"2"), "--step", 900)
+    finally:
+        putting.process.send_signal(signal.SIGCONT)
+    assert "written anew" in putting.finish(REFUSED).err
     assert shared.run("newest", run).text == "1\n"
 
 
