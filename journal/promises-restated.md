@@ -32,7 +32,7 @@ A wildcard that matches nothing is no longer reported. It is the manual's way to
 | Holds again | `stage` beside restarts; a stopped `put`'s command; Python's threads; `rm` and running batch jobs; late uploads; the free sixteenth; credentials after a recovery, which wait |
 | Changed for safety, or with a feature, and in the changelog | Ranks meet in `restart` and `restore`; the line and what prunes do with it; no eviction in an outage, and its 8 s; `--keep-link`, `--skip-arrays`, `--per`, `--allow-pipe` and `--stopped`; blank folders; the wait after a restart of all; nested launchers; passing an unreadable version; gaps; a persisted version whose packs are lost |
 | Open bugs in the README | Spilled keys; a nearly full version beside an absent node; a failover under a crowd; old hosts beside a copy |
-| Not settled | A base that over 100,000 versions name; sizes that the brief does not ask for; `CAIRN_SYSTEM_TLS` |
+| Left as 0.5.0 has them | A base that over 100,000 versions name keeps all its bytes, which costs room and loses nothing. `CAIRN_SYSTEM_TLS` asks for the very sharing that the promise excludes. The brief does not ask for the larger sizes |
 
 ## Contradictions
 
@@ -42,7 +42,8 @@ A wildcard that matches nothing is no longer reported. It is the manual's way to
 | X3, X10, X12, X15 | The headers and docstrings were behind the manual |
 | X4, X5 | 520 MiB, and 2 MiB |
 | X6 | The stronger reading, by [a fix](bugs/python-queue-drops-another-threads-get.md) |
-| X7, X8 | Nothing else deletes a *persisted* version. P3 names deletion and recovery |
+| X7 | Nothing else deletes from the archive, but for what an unfinished drain left. A first wording spoke only of persisted versions, which was weaker than need be |
+| X8 | P3 names deletion and recovery. The stronger reading cannot be kept, as 0.5.0 already started IDs again after both |
 | X9, X18 | `exec` must stop the job. Where it does not, the README lists a bug |
 | X11 | An equal step passes. The changelog of 0.4.0 was wrong |
 | X13 | Eviction speaks of *recent* runs, fair room of *active* ones |
