@@ -193,6 +193,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Under `cairn exec`, any `--restart` kept a first name](exec-restart-flag-keeps-the-temporary-name.md)
 - [`cairn exec` took `gold.rst` for a backup](exec-takes-gold-for-a-backup.md)
 - [Under `cairn exec`, a link can lead to the checkpoint before the restart point](exec-puts-back-the-link-of-the-checkpoint-before.md)
+- [A job that had lost its run marked the restart point unfit](exec-fenced-job-marks-the-restart-point-unfit.md)
+- [Under `cairn exec`, ranks disagreed on whether a pruned file was there](exec-hangs-writing-over-a-pruned-file.md)
 - [Two calls did not find a file under `cairn exec`](exec-two-calls-miss-a-stub.md)
 - [Open bugs of `cairn exec` that only a guess or speed work would cure](exec-cannot-tell.md)
 

@@ -107,15 +107,37 @@ def test_the_next_checkpoint_is_not_late(site: Site, case: str, versions: list[d
     assert [site.files(version) for version in site.fit()] == versions
 
 
-def test_a_file_that_a_prune_has_taken_is_not_there(site: Site) -> None:
+def prune_meanwhile(site: Site) -> None:
     def meanwhile() -> None:
         await_point(site, "saved")
         prune(site)
         let_pass(site, "saved")
 
     site.meanwhile = meanwhile
+
+
+def test_a_file_that_a_prune_has_taken_is_not_there(site: Site) -> None:
+    prune_meanwhile(site)
     site.exec(1, FLAGS, *CASES, "reads_a_pruned_file")
     assert site.saved() == [2, 3]
+
+
+def test_all_ranks_find_such_a_file_once_one_has_created_it(site: Site) -> None:
+    prune_meanwhile(site)
+    site.exec(2, ["--match", "chk*", "--end", "close"], *CASES, "writes_over_a_pruned_file")
+    assert site.saved() == [2, 3] and site.files(3) == {"chk.a": b"xx"}
+
+
+def test_stubs_that_the_next_job_removes_leave_their_version_fit(site: Site) -> None:
+    def meanwhile() -> None:
+        wait_for("the version", site.saved)
+        second = Site(site.cluster, site.run, site.folder)
+        second.exec(1, [*FLAGS, "--take-over"], *CASES, "only_reads", "chk")
+        let_pass(site, "saved")
+
+    site.meanwhile = meanwhile
+    site.exec(1, FLAGS, *CASES, "computes_after_its_end", succeeds=None)
+    assert site.fit() == [1]
 
 
 @pytest.mark.parametrize(("status", "fit"), [(9, [1]), (99, [1, 2])])

@@ -206,6 +206,24 @@ def reads_a_pruned_file() -> None:
 
 
 @case
+def writes_over_a_pruned_file() -> None:
+    for name in "chk.a", "chk.b", "chk.a":
+        file = open_together(name, MPI.MODE_WRONLY)
+        file.Write_at(WORLD.rank, b"x")
+        file.Close()
+        if name == "chk.b":
+            compute("saved")
+
+
+@case
+def computes_after_its_end() -> None:
+    Path("chk").write_text("whole")
+    sign()
+    compute("saved")
+    WORLD.Barrier()
+
+
+@case
 def closes_half_and_aborts() -> None:
     for text in "whole", "the longer half":
         WORLD.Barrier()

@@ -1,0 +1,8 @@
+# A job that had lost its run marked the restart point unfit
+
+- **Found by** a tester (a model), with `cairn exec --take-over` in the folder of a running job.
+- **Showed** as "the program has deleted its newest checkpoint", and a restart from the one before.
+- **Cause:** the new job removes the old one's stubs, and the old one took that for the program's deletion.
+- **Fix:** a job first removes a file in the other's private folder. Each look at the stubs that could mark or save a version then checks that this file is still there, and otherwise stops the job.
+- **Rejected:** fencing every mark. A late rank of the old job still knows that its version is half.
+- **Test:** `test_stubs_that_the_next_job_removes_leave_their_version_fit` in test_exec_watchers.py.
