@@ -1,6 +1,6 @@
 # Leads on the libraries, files, the mount and exports
 
-Testers (models) suspected these in 0.5.0. "Ran" means on the real programs of 0.6.0, and "read" means only the code or an existing test.
+Testers (models) suspected these in 0.5.0. "Ran" means on the real programs of 0.6.0, "test" that the fix's test was run again, and "read" only the code or such a test.
 
 | Lead | Done | Verdict |
 |---|---|---|
@@ -13,16 +13,16 @@ Testers (models) suspected these in 0.5.0. "Ran" means on the real programs of 0
 | A read into a masked `out` | Ran | Fixed before: it is refused |
 | Zarr loses -0.0 in complex numbers and records | Ran | [Fixed before](bugs/zarr-export-loses-zeros.md), as are Zarr 3's nested records |
 | `rm RUN $version --yes` with an empty variable | Read | Fixed before: a whole run needs `--all` |
-| bfloat16 is saved as float16 | Read | [Fixed before](bugs/untyped-values-change.md) |
-| A spool's write hangs | Read | [Fixed before](bugs/hung-spool-write-aborts.md) |
+| bfloat16 is saved as float16 | Test | [Fixed before](bugs/untyped-values-change.md) |
+| A spool's write hangs | Test | [Fixed before](bugs/hung-spool-write-aborts.md) |
 | The best effort waits uncompressed | Read | [Fixed before](bugs/best-effort-waits-uncompressed.md) |
-| `Commit.failure()` after a `MemoryError` | Read | Fixed before: any exception is the outcome |
-| A save as Python ends | Read | [Fixed before](bugs/python-saves-as-it-ends.md) |
-| A device read writes gaps back | Read | [Fixed before](bugs/reads-change-other-memory.md) |
-| Fortran's history of large unsigned values | Read | [Fixed before](bugs/history-misreads-cells.md) |
+| `Commit.failure()` after a `MemoryError` | Ran, with one injected | Fixed before: any exception is the outcome |
+| A save as Python ends | Test | [Fixed before](bugs/python-saves-as-it-ends.md) |
+| A device read writes gaps back | Test, on a stand-in | [Fixed before](bugs/reads-change-other-memory.md) |
+| Fortran's history of large unsigned values | Ran | [Fixed before](bugs/history-misreads-cells.md) |
 | Nothing decodes a frame before its reader | Read | Fixed before for `verify`. A commit still trusts its encoder |
-| `export` drops links and empty folders | Read | [Fixed before](bugs/export-drops-links.md) |
-| A failed export to HDF5 crashes its caller | Read | [Fixed before](bugs/failed-export-crashes-its-caller.md) |
+| `export` drops links and empty folders | Test | [Fixed before](bugs/export-drops-links.md) |
+| A failed export to HDF5 crashes its caller | Test | [Fixed before](bugs/failed-export-crashes-its-caller.md) |
 | A file is opened for writing after a restore's plan | Ran | Fixed before: it looks again just before the move, and exits 7 |
 | One AMReX rank fails to read, and the others wait | Read | [Fixed before](analysts-tools.md), and still untested, as CI's AMReX has no MPI |
 | A fork during the spool's direct I/O | Ran | Not seen: 168 MB went through the spool beside 127 forks, and came back right. No old kernel was tried |

@@ -14,12 +14,12 @@ These suspicions were about 0.5.0. "Ran" means a try on real processes, and "tes
 | Forked children count as one job | Ran | None. That is how a program leaves its saves to children. A lower step is still refused |
 | A read of a deleted run counts for the new one, by a `Store` or by `restore` | Ran both | None now: both saves are refused |
 | `carry_over` keeps a deleted run's reads; half a deleted run returns | Ran the first; test | None now. A read is known by its transaction, and [a recovery finishes a deletion](bugs/half-deleted-run-comes-back.md) |
-| `verify` and `stage` call a deleted version damaged | Read | [Fixed earlier](bugs/deleted-version-is-called-damaged.md) |
+| `verify` and `stage` call a deleted version damaged | Test | [Fixed earlier](bugs/deleted-version-is-called-damaged.md) |
 | `put --base` compares IDs | Ran | [Fixed](bugs/put-follows-a-rewritten-base.md) |
 | `save --base` or `rewind` follows a lost ID that is written again | Ran, with a pause across a recovery | None. Both exit 7 |
 | A name that is used again: pickled and open handles, the host's proxy, late orders | Ran the handles; read the rest | None. The pickle gave `Lost`, and the handle its own bytes. The rest go by transaction |
 | `watch --after` skips a new run's versions | Test | [Fixed earlier](bugs/watch-started-in-the-wrong-place.md) |
-| A process's IDs do not start again | Read | [Fixed earlier](bugs/ids-do-not-start-again-in-a-process.md) |
+| A process's IDs do not start again | Test | [Fixed earlier](bugs/ids-do-not-start-again-in-a-process.md) |
 | `SentBlocks` grows with the runs | Ran | None. With `reuse`, 60 runs of 1,000 blocks took 1.5 MB, which the next saves need |
 | Fences and graves are never dropped | Read | None. A fence is promised for good, and a save adds a record that stays anyway |
 | `rm` finds no saver after 1,000 aborts | Ran | None now. `cairn log` is empty then, as the manual says |

@@ -166,6 +166,17 @@ def test_pbs_tells_the_ranks_of_two_starts_apart(shared: Cluster, run: str, tmp_
     assert "second history" in said and "FIRST" not in said
 
 
+def test_slurm_tells_two_starts_with_one_count_apart(shared: Cluster, run: str, tmp_path: Path) -> None:
+    """A first start inherits the count of the job that submitted it."""
+    save = f"cairn save {run} next {write(tmp_path, {'state': 10})} --step"
+    job = ["env", "SLURM_JOB_ID=7", "SLURM_RESTART_COUNT=1"]
+    start = "exec -a 'slurmstepd: [7.batch]' bash -ec"
+    shell(shared, f"""{start} '{save} 1; sh -c "{save} 2; exit"; exit'""", 0, *job)
+    assert "second history" in shell(shared, f"{start} '{save} 3; exit'", REFUSED, *job).err
+    # A step does not descend from the script.
+    shell(shared, f"{save} 3; exit", 0, *job)
+
+
 def test_lsf_tells_the_ranks_of_a_rerun_from_the_first(shared: Cluster, run: str, tmp_path: Path) -> None:
     save = f"cairn save {run} next {write(tmp_path, {'state': 10})} --ranks 1 --step"
     rank = ["env", "LSB_JOBID=7", "PMI_RANK=0", "PMI_SIZE=1"]

@@ -197,7 +197,7 @@ void drop_misleading_slurm_variables(Lineage& lineage) {
     for (Process& process : lineage) process.variables.erase(name);
   };
   // sbatch passes on the step from which it was called.
-  if (title.starts_with(fmt::format("slurmstepd: [{}.batch]", lineage.front().get("SLURM_JOB_ID")))) {
+  if (runs_batch_script(lineage[inside], lineage.front())) {
     drop("SLURM_STEP_ID");
     drop("SLURM_STEPID");
   }
@@ -318,6 +318,10 @@ Lineage own_lineage() {
   while (lineage.back().parent > 0 && std::ranges::any_of(launchers, started_last))
     lineage.push_back(Process::with_id(lineage.back().parent));
   return lineage;
+}
+
+bool runs_batch_script(const Process& daemon, const Process& of_job) {
+  return daemon.program.starts_with(fmt::format("slurmstepd: [{}.batch]", of_job.get("SLURM_JOB_ID")));
 }
 
 std::vector<Sign> known_signs(Lineage lineage) {
