@@ -516,6 +516,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [`reuse` locked a run out of its quota](reuse-fills-the-quota.md)
 - [What a second heir borrowed was not counted](second-heir-is-not-counted.md)
 - [A deleted version was left out of a quota twice](deleted-version-is-still-excused.md)
+- [Two rewinds locked a run out of its quota](copies-fill-the-quota.md)
+- [A small run's first version waits for a large run's drain](first-small-version-waits-for-the-drain.md)
 - [Lost versions counted against the archive quota](lost-versions-fill-the-quota.md)
 - [A node that came back too small left a version short of parity](repair-finds-no-room.md)
 - [Nodes that all start on a wholly full file system stay down (open)](restart-on-a-full-file-system-stays-down.md)
@@ -610,6 +612,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Credentials and secrets
 
+- [The library keeps its own OpenSSL and curl](library-keeps-its-own-openssl.md)
 - [Users' calls failed at the moment that all nodes were back](users-jobs-fail-at-a-restart-of-all-nodes.md)
 - [Old disks and a still older archive revived a credential](older-archive-revives-a-revoked-credential.md)
 - [A changed client could fill the room that is kept for repairs](client-takes-the-room-of-repairs.md)

@@ -8,4 +8,16 @@
 - **Rejected.** Counting only the borrowed blocks: the quota would no longer bound the archive. Ending a row by the size of its changes so far: if four fifths change, a single loan already passes a quota of four versions.
 - **Test.** `ArchiveQuota.ThatJustHoldsWholeVersionsAllowsNoLoan`, and the two after it for the bounds.
 - **Cost.** In a quota of N + 1 to N + 2 versions, nothing is reused.
-- **Left.** Under other rules, the number of kept versions is not known ahead, and `reuse` is as it was.
+
+## The same in three more ways
+
+A tester (a model) then locked runs out with `save --base` (15 of 23 in a random walk), with `reuse` beside a run of 1 kB under the same quota, and with a `--keep-every` that kept nothing.
+
+- **Cause.** Only `reuse` asked, equal parts made the quota look too small for whole versions, and only a bare `--keep-last` was reckoned with.
+- **Fix.** `save --base` gets the same answer, and then sends everything. Each run is reckoned with its own size and rule, and multiples count like pins.
+- **A trap.** The size of a whole version was that of the last one that was sent whole. A folder that only grows would then have been sent whole where that no longer fits, and refused at 60% of its quota. The size now grows with the data (`ThatAFolderHasOutgrownLetsItBorrow`).
+- **Rejected.** Not to count what is dead in borrowed segments. Every run on bases could then hold twice its quota, and one with more dead bytes would still be locked out.
+- **Tests.** `ArchiveQuota.ThatJustHoldsWholeVersionsHasAFolderSentWhole`, `ThatIsSharedWithASmallRunAllowsNoLoan` and `AllowsNoLoanUnderARuleThatKeepsMultiplesToo`. The tester's walks then had no refusal in 78 runs.
+- **Cost.** In a tight quota, `save --base` sends everything. A folder that then grows past a quarter of it, under `--keep-last 3`, is refused, where small changes would have fitted.
+- **Left.** A version whose writer names a base and puts only the changes has to borrow, as the store has no way to write its segments anew (`put-on-base-locks-a-run-out-of-its-quota`).
+  Under `--keep-within`, the number of kept versions is not known ahead. A coordinator that takes over between a save's opening and its first put lets it borrow.

@@ -6,4 +6,5 @@
 - **Fix.** Each lender counts with its largest loan.
 - **Rejected.** The sum of the loans. Heirs of one base mostly borrow the same mesh, and it would count once for each.
 - **Test.** `ArchiveQuota.CountsWhatALaterHeirOfAPrunedBaseBorrows`.
-- **Left.** Heirs that borrow different parts of one lender count for too little, as records do not say which parts.
+- **Left.** Heirs that borrow different parts of one lender count for too little, as records do not say which parts (`du-misses-what-two-heirs-borrow`).
+  Two heirs of the same half and two of different halves have the same records, so any figure is wrong for one of them. Only a walk of their indexes at each prune would tell, which is a new task for the nodes.

@@ -6,6 +6,8 @@
   Where the two sides do meet, [`recover` refuses](recovery-takes-a-stale-copy.md) or the old catalog stops.
 - **The second is [fixed for new files](twin-takes-over-the-hosts.md).** A file of 0.3.0 has only addresses and a credential, and the twin answers to both. So does its own cluster after every disk was replaced, when the file must go on working.
   A twin that is made from a copy of `cluster.toml` has the name too, and a changed `url` is also what a moved archive looks like.
+- **Why a twin with the name has no fix.** Its first start is on empty folders and an archive with no log, from a file whose `url` may have been edited since `init`. So is a true cluster's.
+  Between the two there is only the original's life, which has left nothing on the twin's disks, in its archive or in the client's file. To bind the name to the `url` would refuse that edit, and still miss a twin at the same `url`.
 - **The way round.** Make the original unreachable, and give each cluster the secret that `cairn init` draws.
 - **Outcome.** The first, and a twin with a copy of the name, are [stated limits](../../docs/reference/promises.md#what-nothing-can-tell). A file with no name is now refused. A first trial refused only `client.toml`,
   but `cluster.toml` serves clients too, and a node without the name could serve nobody.

@@ -5,14 +5,18 @@ namespace {
 
 constexpr std::uint64_t most_loans = 64;
 
+}  // namespace
+
 // A version whose record does not say what it borrows needs no more than its pruned bases stored, nor than
 // all of its data would take if it compressed like the first of them.
-std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run) {
+std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run,
+                                    const std::set<VersionId>& without) {
   const auto base_of = [&](const Record& heir) { return heir.base ? ledger.find(heir.base->txn) : nullptr; };
   std::set<TxnId> counted;
   std::map<VersionId, std::uint64_t> largest_loans;  // The heirs of one base mostly borrow the same bytes.
   std::uint64_t all = 0;
   for (const auto& [version, txn] : run.readable) {
+    if (without.contains(version)) continue;
     const Record& heir = ledger.at(txn);
     std::uint64_t lent = 0;
     double compression = 1;
@@ -40,8 +44,6 @@ std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run
   }
   return all;
 }
-
-}  // namespace
 
 std::map<VersionId, std::uint64_t> sum_up_loans(const Ledger& ledger,
                                                 const std::map<TxnId, std::uint64_t>& by_lender) {

@@ -13,6 +13,9 @@ bool may_have_data_of(const Record& record, VersionId writer);
 
 /// Without what it borrows. A version that is shown as lost takes none.
 std::uint64_t own_archive_bytes(const Record& record);
+/// What the run's readable versions, but for those, borrow from pruned ones.
+std::uint64_t bytes_of_pruned_bases(const Ledger& ledger, const Ledger::Run& run,
+                                    const std::set<VersionId>& without = {});
 Usage committed_usage(const Ledger& ledger, const Ledger::Run& run);
 /// Of all runs that one of the ledger's quotas covers.
 Usage committed_usage(const Ledger& ledger, const Quota& quota);

@@ -43,6 +43,28 @@ std::uint64_t expiring_under(const Ledger& ledger, const Quota& quota) {
   return bytes;
 }
 
+// By the last version that was sent whole, and by how the data has grown since.
+double stored_if_whole(const Ledger& ledger, const Record& version) {
+  double most = 1;
+  for (const Record* one = &version; one != nullptr; one = ledger.find(one->base->txn)) {
+    const auto stored = static_cast<double>(one->totals.stored_bytes);
+    most = std::max(most, stored);
+    if (one->base && !(one->borrowed && one->borrowed->empty())) continue;
+    const double compression = std::min(stored / (static_cast<double>(one->totals.bytes) + 1), 1.0);
+    return std::max(most, static_cast<double>(version.totals.bytes) * compression);
+  }
+  return most;
+}
+
+// How many versions a rule keeps for their age is not known ahead.
+bool counts_versions(const Ledger::Run& run) { return run.rule.keep && run.rule.keep->keep_within == 0ms; }
+
+bool stays(const Rule& rule, const Record& record) {
+  const std::uint64_t unit = rule.keep->keep_every;
+  return record.pinned || record.version <= rule.spared_up_to ||
+         (unit > 0 && (record.step ? static_cast<std::uint64_t>(*record.step) : record.version) % unit == 0);
+}
+
 // A prefix may be for runs that are yet to come, but a slip must not leave the runs that it meant unlimited.
 void check_prefix(const Ledger& ledger, const Quota& quota) {
   const std::string& prefix = quota.prefix;
@@ -154,25 +176,28 @@ Status check_archive_quotas(const Ledger& ledger, OpenVersion& version) {
 }
 
 bool loan_could_fill_quota(const Ledger& ledger, const Record& record) {
-  const Ledger::Run& run = ledger.run(record.run);
-  const auto& keep = run.rule.keep;
-  if (!record.base || !keep || *keep != Retention{keep->keep_last}) return false;
+  if (!record.base || !counts_versions(ledger.run(record.run))) return false;
   return std::ranges::any_of(quotas_over(ledger, record.run), [&](const Quota* quota) {
     if (!quota->archive_bytes) return false;
-    std::uint64_t whole = 1;
-    for (const Record* lender = &record; lender != nullptr;
-         lender = lender->base ? ledger.find(lender->base->txn) : nullptr)
-      whole = std::max(whole, lender->totals.stored_bytes);
-    std::uint64_t runs = 1;
-    for_runs_under(ledger, *quota, [&](const std::string& other) {
-      runs += other != record.run && ledger.run(other).takes_bytes() ? 1 : 0;
+    double to_renew = 0;  // The last versions of each run, and the next.
+    double lasting = 0;
+    double open = 0;
+    for_runs_under(ledger, *quota, [&](const std::string& name) {
+      const Ledger::Run& run = ledger.run(name);
+      if (run.readable.empty() || !counts_versions(run)) {
+        lasting += static_cast<double>(committed_usage(ledger, run).archive_bytes);
+        return;
+      }
+      const bool own = name == record.run;
+      const double whole =
+          stored_if_whole(ledger, ledger.at(own ? record.base->txn : run.readable.rbegin()->second));
+      to_renew += whole * (std::max(static_cast<double>(run.rule.keep->keep_last), 1.0) + 1);
+      if (own) open = whole * static_cast<double>(run.open.size());
+      for (const auto& [version, txn] : run.readable) lasting += stays(run.rule, ledger.at(txn)) ? whole : 0;
     });
-    const std::uint64_t kept = keep->keep_last + std::ranges::count_if(run.readable, [&](const auto& one) {
-                                 return one.first <= run.rule.spared_up_to || ledger.at(one.second).pinned;
-                               });
     // A quota that is too small for whole versions leaves no choice but to borrow.
-    return archive_left(ledger, *quota) / runs / whole <= kept + run.open.size() &&
-           *quota->archive_bytes / runs / whole > kept;
+    return static_cast<double>(archive_left(ledger, *quota)) < to_renew + open &&
+           static_cast<double>(*quota->archive_bytes) >= to_renew + lasting;
   });
 }
 

@@ -31,8 +31,8 @@ Status check_archive_quotas(const Ledger& ledger, const std::string& run, std::u
 Status check_archive_quotas(const Ledger& ledger, OpenVersion& version);
 /// The same for any version at all, in both tiers.
 Status check_quotas_allow_any(const Ledger& ledger, const std::string& run);
-/// What `reuse` borrows keeps dead bytes in the archive, until whole versions have pushed out all borrowers.
-/// So those must still fit after it.
+/// What a version borrows keeps dead bytes in the archive, until whole versions have pushed out all
+/// borrowers. So those must still fit after it.
 bool loan_could_fill_quota(const Ledger& ledger, const Record& record);
 
 }  // namespace cairn::commit

@@ -15,20 +15,24 @@ struct ArchiveQuota : testing::Test, Rig {
     record.job = "job";
     record.unfit = false;
     record.published = record.revision;
-    record.totals.stored_bytes = bytes;
+    record.totals.bytes = record.totals.stored_bytes = bytes;
     return record;
   }
 
   std::uint64_t counted() const { return committed_usage(ledger, ledger.run("run")).archive_bytes; }
 
-  /// Whether the second version may reuse the first, of 1 MiB, under a rule that keeps three.
-  bool lends_under(std::uint64_t quota) {
-    ledger.save(persisted(1, MiB));
-    ledger.save("run", Rule{Retention{3}, 1});
+  void keep_three_in(std::uint64_t quota) {
+    ledger.save("run", Rule{rule, 1});
     ledger.save(Quota{"run", {}, quota});
     store(ledger.take_changes());
     fail_over();
     settle();
+  }
+
+  /// Whether the second version may reuse the first, of 1 MiB, under a rule that keeps three.
+  bool lends_under(std::uint64_t quota) {
+    ledger.save(persisted(1, MiB));
+    keep_three_in(quota);
     Report writer = writer_of(1, 2);
     writer.writing->options.reuse = 9;
     writer.writing->options.history = History::trust;
@@ -45,11 +49,20 @@ struct ArchiveQuota : testing::Test, Rig {
       record.unfit = unfit.contains(id);
       ledger.save(record);
     }
-    ledger.save("run", Rule{Retention{3}, 1});
-    ledger.save(Quota{"run", {}, 4 * MiB});
-    store(ledger.take_changes());
-    fail_over();
+    keep_three_in(4 * MiB);
+  }
+
+  /// Whether `save --base` may leave unchanged files to that version.
+  bool offers_base(VersionId base, std::uint64_t quota) {
+    keep_three_in(quota);
+    Report writer = writer_of(1, base + 1);
+    writer.writing->options.base = base;
+    writer.intent.base_is = BaseIs::bytes;
+    writer.writing->options.history = History::trust;
+    report(0, writer);
     settle();
+    EXPECT_FALSE(verdicts.at(1).final());
+    return ask(query::MayBorrow{"run", base + 1}).checked.value().ok();
   }
 
   void save(VersionId id) {
@@ -65,6 +78,14 @@ struct ArchiveQuota : testing::Test, Rig {
 
   State state_of(VersionId id) { return ask(query::Outcome{"run", id, "job"}).records.at(0).state; }
 
+  void add_neighbour(std::uint64_t bytes) {
+    Record record = persisted(9, bytes);
+    record.run = "run/other";
+    ledger.save(record);
+    ledger.save(record.run, Rule{rule, 1});
+  }
+
+  Retention rule{3};
   Ledger ledger{catalog};
 };
 
@@ -124,6 +145,59 @@ TEST_F(ArchiveQuota, CountsWhatALaterHeirOfAPrunedBaseBorrows) {
     ledger.save(heir);
   }
   EXPECT_EQ(counted(), 6 * MiB);
+}
+
+TEST_F(ArchiveQuota, ExcusesWhatOnlyAnUnfitCopyBorrows) {
+  Record original = persisted(1, MiB);
+  original.state = State::pruned;
+  ledger.save(original);
+  Record copy = persisted(4, 0);
+  copy.unfit = true;
+  copy.base = Base{1, original.txn};
+  copy.borrowed.emplace()[1] = MiB;
+  for (const Record& record : {persisted(2, MiB), persisted(3, MiB), copy, persisted(5, MiB)})
+    ledger.save(record);
+  keep_three_in(4 * MiB);
+  save(6);
+  EXPECT_EQ(state_of(6), State::committed);
+}
+
+TEST_F(ArchiveQuota, ThatJustHoldsWholeVersionsHasAFolderSentWhole) {
+  ledger.save(persisted(1, MiB));
+  EXPECT_FALSE(offers_base(1, 4 * MiB));
+}
+
+TEST_F(ArchiveQuota, WithAVersionToSpareLetsAFolderBorrow) {
+  ledger.save(persisted(1, MiB));
+  EXPECT_TRUE(offers_base(1, 5 * MiB));
+}
+
+TEST_F(ArchiveQuota, ThatAFolderHasOutgrownLetsItBorrow) {
+  ledger.save(persisted(1, MiB));
+  for (VersionId id = 2; id <= 3; ++id) {
+    Record heir = persisted(id, MiB);
+    heir.totals.bytes = id * MiB;
+    heir.base = Base{id - 1, txn_of(id - 1)};
+    auto& borrowed = heir.borrowed.emplace();
+    for (VersionId lender = 1; lender < id; ++lender) borrowed[lender] = MiB;
+    ledger.save(heir);
+  }
+  EXPECT_TRUE(offers_base(3, 5 * MiB));
+}
+
+TEST_F(ArchiveQuota, ThatIsSharedWithASmallRunAllowsNoLoan) {
+  add_neighbour(KiB);
+  EXPECT_FALSE(lends_under(4 * MiB + 4 * KiB));
+}
+
+TEST_F(ArchiveQuota, ThatIsTooSmallForTheWholeVersionsOfTwoRunsAllowsALoan) {
+  add_neighbour(MiB);
+  EXPECT_TRUE(lends_under(7 * MiB));
+}
+
+TEST_F(ArchiveQuota, AllowsNoLoanUnderARuleThatKeepsMultiplesToo) {
+  rule.keep_every = 1000;
+  EXPECT_FALSE(lends_under(4 * MiB));
 }
 
 TEST_F(ArchiveQuota, ThatJustHoldsWholeVersionsAllowsNoLoan) { EXPECT_FALSE(lends_under(4 * MiB)); }
