@@ -383,6 +383,9 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [`persist` said True although its own check had failed](persist-passes-over-a-failed-check.md)
 - [A staged heir that needs part of a lost pack was never safe again](staged-heir-cannot-drain-again.md)
 - [New disks in turn took the last good copy of a restart point](new-disks-take-the-last-good-copy.md)
+- [New disks in an outage took the last good copy of a restart point](new-disks-in-an-outage-take-the-last-copy.md)
+- [Packs could take the room of a reserve that was all spent](spent-reserve-passes-for-forbidden.md)
+- [`verify` of everything stopped at a silent node](verify-of-all-stops-at-a-silent-node.md)
 - [Status missed one run that could not drain, and an outage after a failover](healthy-while-part-stands-still.md)
 - [A draining restart point did not share its base's loss](draining-heir-misses-its-bases-loss.md)
 - [`verify` called a version damaged when a node paused](verify-takes-silence-for-damage.md)
@@ -401,6 +404,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 - [A second recovery denied a commit that the first had named as lost](repeated-recovery-denies-a-lost-commit.md)
 - [`outcome` denied the commits that the archive had not heard of](outcome-is-wrong-after-a-lost-backlog.md)
+- [`outcome` said "aborted" while the disks might be old](outcome-says-aborted-on-doubted-disks.md)
+- [Two recoveries in a row strand an unfinished drain's packs](second-recovery-strands-packs.md)
+- [An archive of 0.5.0 never got the new reserve](upgraded-archive-keeps-a-one-file-reserve.md)
+- [A backup on a full file system could not be taken](older-archive-in-a-full-archive.md)
 - [`recover --older-archive` never ended while one pack answered 500](failing-pack-stops-the-older-archive.md)
 - [`recover` exited 0 and left nodes with new disks waiting](recover-leaves-added-nodes-waiting.md)
 - [A recovery forgot what it could not keep](recovery-forgets-what-it-cannot-keep.md)

@@ -15,7 +15,7 @@ constexpr std::size_t reserve_parts = 16;
 constexpr std::size_t parts_spent_at_once = 4;
 constexpr std::size_t part_bytes = 32 * KiB;
 
-// The first is spent first and written last, so it stands for all.
+// The first is spent first and written last, so it stands for all. Release 0.5.0 wrote it alone, and larger.
 std::string part_name(std::size_t number) {
   return number == 0 ? reserve_name : fmt::format("{}.{}", reserve_name, number);
 }
@@ -23,7 +23,7 @@ std::string part_name(std::size_t number) {
 // The bytes are random, since a file system may compress.
 void put_absent_parts(Archive& archive, const Patience& to_look, const Patience& to_put) {
   const auto keep = [&](std::size_t number) {
-    if (archive.size_of(part_name(number), to_look)) return;
+    if (archive.size_of(part_name(number), to_look) == part_bytes) return;
     std::vector<std::uint64_t> words(part_bytes / sizeof(std::uint64_t));
     std::ranges::generate(words, std::mt19937_64(random_u64()));
     archive.put(part_name(number), {Buffer::copy_of(std::as_bytes(std::span(words)))}, to_put);
@@ -51,13 +51,14 @@ void write_with_reserve(Archive& archive, const Patience& patience, const std::f
 }
 
 void keep_reserve(Archive& archive, const Patience& patience) {
-  if (archive.size_of(part_name(0), patience)) return;
+  if (archive.size_of(part_name(0), patience) == part_bytes) return;
   (void)attempt([&] { put_absent_parts(archive, patience, {1s, patience.stop}); });
 }
 
 void restore_reserve(Archive& archive, const Patience& patience) {
   auto parts = attempt([&] { return archive.list(reserve_name, patience).size(); });
-  if (parts.code() == Errc::refused || parts.value() == 0 || parts.value() >= reserve_parts) return;
+  if (parts.code() == Errc::refused || parts.value() >= reserve_parts) return;
+  if (parts.value() == 0) return (void)attempt([&] { keep_reserve(archive, patience); });
   put_absent_parts(archive, patience, patience);
 }
 

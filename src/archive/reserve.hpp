@@ -9,7 +9,7 @@ namespace cairn::archive {
 void write_with_reserve(Archive& archive, const Patience& patience, const std::function<void()>& write);
 /// Sets aside as much as fits.
 void keep_reserve(Archive& archive, const Patience& patience);
-/// Puts back what has been spent, or throws. An archive with no part at all passes, as it may forbid them.
+/// Puts back what has been spent, or throws. An archive that takes no part passes, as it may forbid them.
 void restore_reserve(Archive& archive, const Patience& patience);
 
 }  // namespace cairn::archive

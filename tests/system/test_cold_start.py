@@ -4,7 +4,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import KiB, REFUSED, UNAVAILABLE, Start, check, content, newest, put, start_put
+from support import (ABORTED, KiB, REFUSED, UNAVAILABLE, Start, check, content, newest, put, start_put,
+                     start_rank, wait_state)
 from test_security import issue
 from trees import restorers
 
@@ -44,6 +45,19 @@ def test_old_disks_do_not_pass_for_the_newest_while_the_archive_is_away(cluster:
     check(cluster, "r", 1, KiB)
     (tmp_path / "away").rename(tmp_path / "archive")
     cluster.wait_status("the halt", lambda status: all(node["needs_recovery"] for node in status["nodes"]))
+
+
+def test_nor_does_an_aborted_attempt_pass_for_the_latest(cluster: Cluster, tmp_path: Path) -> None:
+    rank = start_rank(cluster, "r", 2, 0, 2)
+    wait_state(cluster, "r", 2, "open")
+    cluster.run("abort", "r", 2)
+    rank.finish(ABORTED)
+    cluster.kill(*NODES)
+    start_without_archive(cluster, tmp_path)
+    cluster.run("outcome", "r", 2, "--job", "job", "--attempt", 0, code=ABORTED)
+    cluster.run("outcome", "r", 2, "--job", "job", "--timeout", "2s", code=UNAVAILABLE)
+    (tmp_path / "away").rename(tmp_path / "archive")
+    cluster.run("outcome", "r", 2, "--job", "job", code=ABORTED)
 
 
 def test_a_paused_coordinator_does_not_vouch_for_the_old_disks_of_the_rest(start: Start) -> None:

@@ -1,5 +1,6 @@
 """The last good copy goes only after a look that could have seen the fault."""
 
+import json
 import re
 import shutil
 import time
@@ -116,6 +117,25 @@ def test_nor_do_they_if_each_node_keeps_another_disk(cluster: Cluster) -> None:
     check_alone(cluster, 1, 40 * MiB)
 
 
+@pytest.mark.parametrize("failover", [False, True])
+def test_in_an_outage_a_restart_point_outlives_new_disks(cluster: Cluster, failover: bool) -> None:
+    put(cluster, "r", 1, 8 * MiB)
+    cluster.run("put", "r", 2, block(cluster, "more", content("r", 2, 8 * MiB, "more")), "--base", 1)
+    cluster.run("persist", "r", 2)
+    cluster.run("wait")
+    first = cluster.coordinator() + (0 if failover else 1)  # A successor never reads the log.
+    cluster.set_archive("outage=1")
+    for node in first % 4, (first + 1) % 4:
+        cluster.wipe(node)
+        cluster.start_node(node)
+        cluster.run("wait")
+    cluster.run("put", "r", 3, block(cluster, "small", b"x"), "--base", 2)
+    cluster.kill((first + 2) % 4)
+    same = cluster.run("get", "r", 3, "data").out == content("r", 1, 8 * MiB)
+    assert same
+    check(cluster, "r", 2, 8 * MiB, "more")
+
+
 def test_a_draining_restart_point_shares_the_loss_of_its_base(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, MiB)
     lent = packs(cluster, "0-*")
@@ -159,6 +179,18 @@ def test_verify_gives_no_verdict_on_the_shards_of_a_node_that_stays_away(start: 
         cluster.run("wait")
         cluster.kill(max(node_statuses(cluster), key=lambda node: int(node["used_bytes"]))["node"])
         assert "could not be checked" in cluster.run("verify", "r", 1, code=UNAVAILABLE).err
+
+
+def test_verify_of_everything_goes_on_past_those_shards(start: Start) -> None:
+    cluster = start(*FLAGS, "--replace-after", "1h")
+    put(cluster, "z", 1, MiB)
+    cluster.run("persist", "z", 1)
+    with drain_held(cluster):
+        put(cluster, "r", 1, 32 * MiB)
+        cluster.run("wait")
+        cluster.kill(max(node_statuses(cluster), key=lambda node: int(node["used_bytes"]))["node"])
+        checked = json.loads(cluster.run("verify", "--json", code=UNAVAILABLE).out)
+        assert [one["run"] for one in checked] == ["z"]
 
 
 def test_nodes_that_retire_take_no_last_good_copy_with_them(start: Start) -> None:

@@ -42,6 +42,7 @@ def test_so_may_one_that_the_archive_had_not_heard_of(start: Start) -> None:
     cluster.run("persist", "r", 1)
     cluster.set_archive("outage=1")
     put(cluster, "r", 2, KiB, "--job", "the-writer")
+    put(cluster, "r", 3, KiB, "--job", "unheard", "--take-over", "--history", "trust")
     cluster.wipe(*NODES)
     cluster.set_archive("clear=1")
     cluster.up(code=None)
@@ -49,6 +50,18 @@ def test_so_may_one_that_the_archive_had_not_heard_of(start: Start) -> None:
     cluster.run("outcome", "r", 1, "--job", "the-writer")
     assert "cannot tell" in cluster.run("outcome", "r", 2, "--job", "the-writer", code=1).err
     cluster.run("outcome", "r", 1, "--job", "the-writer", "--attempt", 1, code=NOT_FOUND)
+    assert "cannot tell" in cluster.run("outcome", "r", 3, "--job", "unheard", code=1).err
+    cluster.run("outcome", "r", 1, "--job", "unheard", code=NOT_FOUND)
+    put(cluster, "r", 2, KiB, "--job", "next", "--history", "trust")
+    cluster.run("outcome", "r", 3, "--job", "next", code=NOT_FOUND)
+    cluster.run("persist", "r", 2)
+    cluster.wipe(*NODES)
+    for node in NODES:
+        cluster.start_node(node)
+    cluster.wait_status("every node", lambda now: all(node["reachable"] for node in now["nodes"]))
+    cluster.run("recover", "--yes")
+    for version, job in (2, "the-writer"), (2, "unheard"), (3, "next"):
+        assert "cannot tell" in cluster.run("outcome", "r", version, "--job", job, code=1).err
 
 
 def test_a_deletion_that_is_undone_is_named(start: Start, tmp_path: Path) -> None:

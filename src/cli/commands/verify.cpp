@@ -39,6 +39,7 @@ void verify_all(const Arguments& arguments) {
     all.emplace_back(json_of_findings(target, report))["run"] = target.run.name();
   };
   std::size_t failed = 0;
+  std::size_t unchecked = 0;
   for (const std::string& name : arguments.has("RUN") ? arguments.all("RUN") : store.runs()) {
     const Run run = store.run(name);
     auto versions = attempt([&] { return run.versions(); });
@@ -51,13 +52,17 @@ void verify_all(const Arguments& arguments) {
       const auto verified = attempt([&] { verify_one(target, show); });
       // It has been pruned meanwhile.
       if (verified.ok() || verified.code() == Errc::not_found) continue;
-      if (verified.code() != Errc::corrupt && verified.code() != Errc::lost) raise(verified.failure());
+      // A silent node hides shards only of the few that are not persisted.
+      const bool hidden = verified.code() == Errc::unavailable && info.state == State::committed;
+      if (!hidden && verified.code() != Errc::corrupt && verified.code() != Errc::lost)
+        raise(verified.failure());
       tell(verified.failure().message);
-      ++failed;
+      ++(hidden ? unchecked : failed);
     }
   }
   if (arguments.has("--json")) print_json(all);
   if (failed > 0) fail(Errc::corrupt, "{} of the versions did not pass", failed);
+  if (unchecked > 0) fail(Errc::unavailable, "{} of the versions could not be checked", unchecked);
 }
 
 void verify(const Arguments& arguments) {

@@ -4,6 +4,7 @@
 
 #include "archive/archive.hpp"
 #include "commit/core/look_portions.hpp"
+#include "commit/repair/repair_plan.hpp"
 #include "commit/room/archive_loss.hpp"
 
 namespace cairn::commit {
@@ -16,6 +17,7 @@ constexpr Millis recent_for = 10s;
 // So many samples that fail are tried until they pass, and twice as many with those of restart points.
 constexpr std::size_t most_failing_samples = 8;
 constexpr Millis failing_rest = 2s;
+constexpr std::size_t most_rebuilt = 8;
 
 constexpr Millis usual_rest = 10s;
 constexpr Millis rest_after_loss = 1s;
@@ -56,7 +58,8 @@ void PackAudit::advance() {
   collect();
   check_fallbacks();
   review_losses();
-  check_exposed();
+  for (auto& [txn, point] : exposed_) point.has_kept_failing |= keeps_failing(txn);
+  std::erase_if(exposed_, [this](const auto& entry) { return passes({entry.first, entry.second.call}); });
   check_draining_heirs();
   for (auto next = wanted_.begin(); next != wanted_.end();) {
     const Record& record = ledger.at(*next++);
@@ -171,9 +174,8 @@ bool PackAudit::passes(const query::CheckArchived& query) {
 
 void PackAudit::describe(Health& health) const {
   describe_archive_losses(state_.ledger, health);
-  // Nodes must be able to restart in turn in an outage.
   health.versions_awaiting_repair +=
-      std::ranges::count_if(exposed_, [](const auto& entry) { return !entry.second.has_kept_failing; });
+      std::ranges::count(exposed_ | std::views::values, false, &Exposed::has_spares);
   std::size_t named = 0;
   for (const auto& [txn, check] : running_ | std::views::reverse) {
     if (!check.spread.fails()) continue;
@@ -308,8 +310,8 @@ void PackAudit::review_losses() {
 }
 
 // New disks take persisted shards as surely as an eviction does, so the last to spare is followed by a
-// read-back.
-void PackAudit::check_exposed() {
+// read-back. Nodes must be able to restart in turn in an outage, so there the shards are rebuilt instead.
+void PackAudit::guard_exposed(bool in_outage) {
   const Ledger& ledger = state_.ledger;
   const NodeSessions& roster = state_.roster;
   const Millis before = emptied_;
@@ -323,8 +325,14 @@ void PackAudit::check_exposed() {
         (point->base || point->times.decided < emptied_))
       exposed_[point->txn] = {state_.random()};
   }
-  for (auto& [txn, doubt] : exposed_) doubt.has_kept_failing |= keeps_failing(txn);
-  std::erase_if(exposed_, [this](const auto& entry) { return passes({entry.first, entry.second.call}); });
+  const auto make = [](const Portion& portion) {
+    return RepairTask{.portion = portion, .evictable = true, .sparing = true};
+  };
+  for (std::size_t running = 0; auto& [txn, point] : exposed_) {
+    if (point.has_spares || !(in_outage || point.has_kept_failing) || ++running > most_rebuilt) continue;
+    if (!point.repair) point.repair.emplace(ledger.at(txn), gatherers(roster), make);
+    point.has_spares = point.repair->advance(state_.tasks, state_.now, failing_rest);
+  }
 }
 
 // Its own check may be long past, or not come until its drain begins.

@@ -18,6 +18,8 @@ class PackAudit {
 
   /// Starts and collects checks. Call it only once the catalog has been compared with the log.
   void advance();
+  /// Sees to the restart points that new disks may have left with no spare shard. Call it in every step.
+  void guard_exposed(bool in_outage);
   /// Tells the nodes if what they must keep has changed. Call it in every step.
   void tell_kept();
   /// Tells a node that has begun a session.
@@ -47,7 +49,7 @@ class PackAudit {
   /// Whether such a check has passed, or is needless. One that fails goes on as failing work does, for as
   /// long as this is called in every step.
   bool passes(const query::CheckArchived& query);
-  bool samples_fail() const { return failing_samples_ > 0; }
+  bool doubts_archive() const { return failing_samples_ > 0 || !exposed_.empty(); }
   void describe(Health& health) const;
 
  private:
@@ -82,7 +84,12 @@ class PackAudit {
     bool fresh = false;    ///< The fallback had just been.
     VersionId reads_from = reads_nothing;
     std::vector<VersionId> pruned;
-    bool has_kept_failing = false;
+  };
+  struct Exposed {
+    std::uint64_t call = 0;
+    bool has_kept_failing = false;  ///< Its check.
+    std::optional<Spread> repair;
+    bool has_spares = false;
   };
   using Requests = std::map<std::pair<TxnId, std::uint64_t>, Request>;
 
@@ -98,7 +105,6 @@ class PackAudit {
   void start_samples();
   void choose_samples();
   void review_losses();
-  void check_exposed();
   void check_draining_heirs();
   void collect();
   void check_fallbacks();
@@ -120,8 +126,8 @@ class PackAudit {
   std::set<TxnId> just_whole_;
   std::set<std::string> checked_runs_;
 
-  std::map<TxnId, Doubt> exposed_;  ///< Restart points that may have lost shards, which nothing rebuilds.
-  Millis emptied_{0};               ///< The latest of the nodes', when those were chosen.
+  std::map<TxnId, Exposed> exposed_;  ///< Restart points that may have lost shards.
+  Millis emptied_{0};                 ///< The latest of the nodes', when those were chosen.
   std::uint64_t exposed_upheavals_ = 0;
   std::set<std::pair<TxnId, TxnId>>
       doubted_loans_;  ///< Unpersisted restart points, and lenders that have lost packs.

@@ -228,7 +228,7 @@ std::vector<Exposure> RepairPlan::exposed() const {
 }
 
 void RepairPlan::describe(Health& health) const {
-  health.versions_awaiting_repair = due_.size();
+  health.versions_awaiting_repair += due_.size();
   health.crowded = !crowded_.empty();
   for (const NodeId node : state_.roster.taking_nodes()) {
     const NodeFacts& facts = state_.roster.facts(node);

@@ -42,6 +42,7 @@ struct Mending {
   std::uint32_t in_place = 0;
   commit::Holding holding;
   Priority priority = Priority::background;
+  bool guards = false;  ///< See repair.
   std::vector<Gap> gaps;
   std::vector<std::future<Result<Stored>>> replies;  ///< One for each gap, once its shard is on its way.
 };
@@ -129,10 +130,12 @@ void send(client::Links& links, Budget& sending, Mending& mending, const std::ve
   sending.acquire(shards.size() * mending.segment.shard_bytes(),
                   [granted](Budget::Share share) { granted->set_value(std::move(share)); });
   const Budget::Share share = coming.get();
+  // In an outage a full node holds a put for good, and other repairs need that room.
   for (auto shard = shards.begin(); const Gap& gap : mending.gaps) {
     mending.replies.push_back(
         links.start(gap.node, Lane::bulk_write,
-                    PutShard{.priority = mending.priority, .yields = gap.yields, .repairs = true}, wait,
+                    PutShard{.priority = mending.priority, .yields = gap.yields, .repairs = true},
+                    mending.guards ? read_wait : wait,
                     client::shard_record(mending.segment, gap.index, (shard++)->holding(share))));
   }
 }
@@ -155,6 +158,7 @@ void mend(Resources& node, Repairs& repairs, client::SegmentReader& reader, cons
   for (Mending& mending : all) {
     for (auto reply = mending.replies.begin(); const Gap& gap : mending.gaps) {
       auto stored = (reply++)->get();
+      if (!stored.ok() && mending.guards) raise(stored.failure());
       if (!stored.ok()) continue;
       mending.holding.holders.push_back(
           {static_cast<std::uint8_t>(mending.segment.slot_of(gap.index)), gap.node, stored.value().boot});
@@ -194,6 +198,17 @@ std::uint32_t leading_shard(const commit::ClusterMap& map, const Survey::Finding
                             : fit[mix(format::hash_of(segment.id)) % fit.size()]);
 }
 
+bool is_buffered(Resources& node, const std::shared_ptr<const commit::ClusterMap>& map,
+                 const format::SegmentRef& segment) {
+  if (!map->down_nodes().empty()) fail(Errc::unavailable, "a node that may have some of it is down");
+  bool readable = false;
+  survey_segments(node.links(), map, {segment}, [&](const Survey::Finding& finding) {
+    if (!finding.unanswered.empty()) raise(finding.unanswered.begin()->second);
+    readable = finding.readable();
+  });
+  return readable;
+}
+
 }  // namespace
 
 std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
@@ -201,6 +216,8 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
   const commit::Portion& portion = task.portion;
   client::SegmentReader reader(node.session, {background_patience, stop});
   const auto map = node.links().map();
+  const bool guards = task.evictable && task.sparing;
+  if (guards && !is_buffered(node, map, portion.root.segment)) return {};
 
   commit::HoldingSet holdings;
   const auto up = [&](NodeId other) { return map->up(other); };
@@ -234,6 +251,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
       Mending& mending = all.emplace_back(segment, finding.in_place, finding.holding(*map));
       // Ranks wait for this as they do for their own shards.
       if (task.awaited) mending.priority = Priority::checkpoint;
+      mending.guards = guards;
       if (task.sparing && has_a_spare(mending)) continue;
       for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
         const auto slot = map->holders(segment, index);
@@ -245,7 +263,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
             return !other.empty() && other.front() == slot.front();
           };
           const bool second = slot.size() > 1 && std::ranges::count_if(group, same_holder) > 1;
-          mending.gaps.push_back({static_cast<std::uint8_t>(index), slot.front(), open || second});
+          mending.gaps.push_back({static_cast<std::uint8_t>(index), slot.front(), open || guards || second});
         }
       }
     }
@@ -265,9 +283,9 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
                     if (share.takes(segment)) survey.add(segment);
                   });
     const auto add_lent = [&](const format::SegmentRef& segment) {
-      if (task.lenders.contains(segment.id.pack.txn) && share.takes(segment)) survey.add(segment);
+      if ((guards || task.lenders.contains(segment.id.pack.txn)) && share.takes(segment)) survey.add(segment);
     };
-    if (!task.lenders.empty())
+    if (guards || !task.lenders.empty())
       format::visit_borrowed(client::open_index(reader, portion.root, nullptr), add_lent, portion.stretch);
     survey.settle();
   });

@@ -90,6 +90,16 @@ TEST_F(Directory, AnObjectIsWrittenInItsOwnFolderAndUnlistedMeanwhile) {
   EXPECT_THAT(uploads_in(root), testing::IsEmpty());
 }
 
+TEST_F(Directory, AnUploadThatLosesItsFileWithItsFoldersLastObjectIsRepeated) {
+  bool removed = false;
+  const auto remove = [&] {
+    if (!std::exchange(removed, true)) open(site.config)->remove("data/1/a", patient);
+  };
+  archive->put_stream("data/1/b", in_two_parts(remove), patient);
+  archive->put_stream("data/2/b", in_two_parts([] {}), patient);
+  EXPECT_EQ(archive->get("data/1/b", patient).value(), archive->get("data/2/b", patient).value());
+}
+
 TEST_F(Directory, WhatADeadWriterLeftInAnotherFolderIsSwept) {
   EXPECT_EXIT(archive->put_stream("data/2/b", in_two_parts([] { std::_Exit(0); }), patient),
               testing::ExitedWithCode(0), "");

@@ -5,6 +5,8 @@
 #include "archive/incarnations.hpp"
 #include "archive/log_format.hpp"
 #include "archive/names.hpp"
+#include "archive/reserve.hpp"
+#include "archive/verdicts.hpp"
 #include "client/cluster/record_copies.hpp"
 #include "unit/commit/samples.hpp"
 
@@ -136,6 +138,41 @@ TEST_F(Publishing, SeveralPrunesEnterAnArchiveThatHasNoFileLeft) {
     EXPECT_THROW(publish(store, {1, position, payload_of(1)}, {}, {}), Unavailable);
     EXPECT_EQ(publish(store, {1, position, payload}, {}, {}).position, position + 1);
   }
+}
+
+TEST_F(Publishing, SoDoesTheEntryThatTakesAnOlderCopy) {
+  archive::keep_reserve(store, {});
+  store.fill_up();
+  EXPECT_EQ(publish(store, {1, 10, payload_of(1), true, {}, true}, {}, {}).position, 11);
+}
+
+TEST_F(Publishing, TheOneFileOfAnEarlierReleaseIsNoWholeReserve) {
+  store.create(archive::reserve_name, std::string(128 * KiB, 'x'), {});
+  audit(store, {1, 0, 2}, {});
+  EXPECT_THAT(store.list(archive::reserve_name, {}), testing::SizeIs(16));
+  archive::keep_reserve(store, {});
+  EXPECT_THAT(store.puts, testing::Each(testing::Pair(testing::_, 1)));
+}
+
+TEST_F(Publishing, AReserveThatIsAllSpentIsPutBackBeforePacks) {
+  archive::keep_reserve(store, {});
+  const auto parts = store.list(archive::reserve_name, {});
+  EXPECT_THROW(archive::write_with_reserve(store, {}, [] { fail(Errc::unavailable, "it is full"); }),
+               Unavailable);
+  ASSERT_THAT(store.list(archive::reserve_name, {}), testing::IsEmpty());
+  archive::restore_reserve(store, {});
+  EXPECT_EQ(store.list(archive::reserve_name, {}), parts);
+}
+
+TEST_F(Publishing, AVerdictWhoseReplyWasLostIsStillWonWithTheReserve) {
+  archive::keep_reserve(store, {});
+  const Incarnation next = archive::reserve_incarnation(store, 0, {});
+  std::vector<bool> verdicts;
+  archive::write_with_reserve(store, {}, [&] {
+    verdicts.push_back(archive::win_verdict(store, next, {}));
+    if (verdicts.size() == 1) fail(Errc::unavailable, "the reply is lost");
+  });
+  EXPECT_THAT(verdicts, testing::ElementsAre(true, true));
 }
 
 TEST_F(Publishing, AnUnreadableBulletinHoldsUpNoCoordinator) {

@@ -1,0 +1,7 @@
+# A backup on a full file system could not be taken
+
+- **Found by** a tester (a model).
+- **How it showed.** `recover --older-archive` exited 6 for good, and no prune could free room, with the whole reserve unspent.
+- **Cause.** Only entries with a prune spent the reserve, and no prune is taken before that command's entry.
+- **Fix.** That entry spends it too.
+- **Test.** `SoDoesTheEntryThatTakesAnOlderCopy`.
