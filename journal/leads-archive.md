@@ -50,7 +50,7 @@ These were written about 0.5.0. "Read" means that today's code or journal was re
 | It duplicates `entries_of` | Read | None: it stops at the first object, and `entries_of` would read a whole folder for each batch of a sweep |
 | `StandIns::unshown` looks up a deleted record | Read | None: the ledger drops no record, and a deleted run's move to a grave. A failure of one that is no longer archived is dropped earlier in the same step |
 | After a retry with the reserve, a verdict reads "overtaken" | Ran | None: the second try finds its own verdict (`AVerdictWhoseReplyWasLostIsStillWonWithTheReserve`). A second reservation only skips a number. Any error may spend the reserve, since servers have no one code for a quota |
-| Drains depend on a listing for 10 minutes | Read | None: each entry of the log needs a listing too, so nothing is persisted without one. A denied listing passes |
+| Drains depend on a listing for 10 minutes | Read | None: each entry of the log needs a listing too, so nothing is persisted without one. A denied listing passes. But [a look at one part](bugs/one-bad-reserve-part-stops-all-persisting.md) could stop them |
 | A reserve that is all spent passes | Ran | [Fixed](bugs/spent-reserve-passes-for-forbidden.md) |
 | A former coordinator repeats a failed write of the mounts for ever | Read | None: each try, once a second, first reads the table, and ends if that lacks nothing. Until then the write is needed, and it only adds what it has read |
 | That fix has no test of its own | Read | True, and it stays so. A test would have to change the object within one of the writer's looks, and could fail by chance. Only a proxy that holds one write back would do |

@@ -407,6 +407,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [`outcome` said "aborted" while the disks might be old](outcome-says-aborted-on-doubted-disks.md)
 - [Two recoveries in a row strand an unfinished drain's packs](second-recovery-strands-packs.md)
 - [An archive of 0.5.0 never got the new reserve](upgraded-archive-keeps-a-one-file-reserve.md)
+- [One unreadable part of the reserve stopped all drains](one-bad-reserve-part-stops-all-persisting.md)
 - [A backup on a full file system could not be taken](older-archive-in-a-full-archive.md)
 - [`recover --older-archive` never ended while one pack answered 500](failing-pack-stops-the-older-archive.md)
 - [`recover` exited 0 and left nodes with new disks waiting](recover-leaves-added-nodes-waiting.md)

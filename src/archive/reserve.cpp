@@ -20,10 +20,16 @@ std::string part_name(std::size_t number) {
   return number == 0 ? reserve_name : fmt::format("{}.{}", reserve_name, number);
 }
 
+// One that the archive fails to show is written again.
+bool has_part(Archive& archive, std::size_t number, const Patience& patience) {
+  auto size = attempt([&] { return archive.size_of(part_name(number), patience); });
+  return size.ok() && size.value() == part_bytes;
+}
+
 // The bytes are random, since a file system may compress.
 void put_absent_parts(Archive& archive, const Patience& to_look, const Patience& to_put) {
   const auto keep = [&](std::size_t number) {
-    if (archive.size_of(part_name(number), to_look) == part_bytes) return;
+    if (has_part(archive, number, to_look)) return;
     std::vector<std::uint64_t> words(part_bytes / sizeof(std::uint64_t));
     std::ranges::generate(words, std::mt19937_64(random_u64()));
     archive.put(part_name(number), {Buffer::copy_of(std::as_bytes(std::span(words)))}, to_put);
@@ -51,14 +57,14 @@ void write_with_reserve(Archive& archive, const Patience& patience, const std::f
 }
 
 void keep_reserve(Archive& archive, const Patience& patience) {
-  if (archive.size_of(part_name(0), patience) == part_bytes) return;
+  if (has_part(archive, 0, patience)) return;
   (void)attempt([&] { put_absent_parts(archive, patience, {1s, patience.stop}); });
 }
 
 void restore_reserve(Archive& archive, const Patience& patience) {
   auto parts = attempt([&] { return archive.list(reserve_name, patience).size(); });
   if (parts.code() == Errc::refused || parts.value() >= reserve_parts) return;
-  if (parts.value() == 0) return (void)attempt([&] { keep_reserve(archive, patience); });
+  if (parts.value() == 0) return keep_reserve(archive, patience);
   put_absent_parts(archive, patience, patience);
 }
 

@@ -121,7 +121,9 @@ void demand_backup(archive::Archive& archive, const commit::LogPayload& own,
 void write_for(archive::Archive& archive, const commit::PublishTask& task, const archive::Patience& patience,
                const std::function<void()>& write) {
   const bool prunes = std::ranges::count(task.payload.records, State::pruned, &commit::Record::state) > 0;
-  prunes || task.takes_older ? archive::write_with_reserve(archive, patience, write) : write();
+  // No prune is taken until the log is whole.
+  const bool mends = task.takes_older || !task.payload.copies.empty() || task.payload.whole_from > 0;
+  prunes || mends ? archive::write_with_reserve(archive, patience, write) : write();
 }
 
 struct Damage {

@@ -146,6 +146,24 @@ TEST_F(Publishing, SoDoesTheEntryThatTakesAnOlderCopy) {
   EXPECT_EQ(publish(store, {1, 10, payload_of(1), true, {}, true}, {}, {}).position, 11);
 }
 
+TEST_F(Publishing, SoDoesOneThatMendsAGap) {
+  archive::keep_reserve(store, {});
+  store.fill_up();
+  commit::LogPayload payload = payload_of(1);
+  payload.copies = {commit::sample_record()};
+  EXPECT_EQ(publish(store, {1, 2, payload}, {}, {}).position, 3);
+}
+
+TEST_F(Publishing, AnUnreadablePartOfTheReserveStopsNoDrainAndNoAudit) {
+  archive::keep_reserve(store, {});
+  store.unreadable = {"reserve", "reserve.9"};
+  store.remove("reserve.1", {});
+  archive::restore_reserve(store, {});
+  EXPECT_EQ(store.puts["reserve.9"], 2);
+  EXPECT_TRUE(store.get("reserve.1", {}));
+  EXPECT_NO_THROW(audit(store, {1, 0, 2}, {}));
+}
+
 TEST_F(Publishing, TheOneFileOfAnEarlierReleaseIsNoWholeReserve) {
   store.create(archive::reserve_name, std::string(128 * KiB, 'x'), {});
   audit(store, {1, 0, 2}, {});
