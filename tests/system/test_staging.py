@@ -2,11 +2,13 @@
 
 import itertools
 import re
+import signal
+import time
 from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (FULL, MiB, Start, block, check, content, copy_in_use, damage, info, largest, put,
+from support import (FULL, KiB, MiB, Start, block, check, content, copy_in_use, damage, info, largest, put,
                      put_cold, set_versions_ahead)
 
 SIZE = 12 * MiB
@@ -85,6 +87,31 @@ def test_nodes_that_restart_in_turn_do_not_make_the_buffer_full(start: Start) ->
         cluster.kill(node)
         cluster.start_node(node)
         cluster.wait_serving()
+    stage.finish()
+
+
+def test_nor_do_nodes_that_go_between_its_passes(start: Start) -> None:
+    """So each pass finds segments that their owners lack."""
+    cluster = start("--nodes", 5)
+    put_spread(cluster)
+
+    def bytes_read_at(rate: str, seconds: float = 0) -> int:
+        time.sleep(seconds)
+        return int(cluster.set_archive(f"rate={rate}")["bytes_read"])
+
+    read = bytes_read_at("200kB/s")
+    stage = cluster.spawn("stage", "r", 1, "--timeout", "10m")
+    for node in range(5):
+        wait_for("a pass", lambda: not stage.running or bytes_read_at("200kB/s") > read + 200 * KiB)
+        stage.process.send_signal(signal.SIGSTOP)
+        wait_for("its fetches to end", lambda: bytes_read_at("0") > bytes_read_at("0", 0.5) - 100 * KiB)
+        if node > 0:
+            cluster.start_node(node - 1)
+        cluster.wait_serving()
+        cluster.kill(node)
+        read = bytes_read_at("200kB/s")
+        stage.process.send_signal(signal.SIGCONT)
+    cluster.set_archive("rate=0")
     stage.finish()
 
 
