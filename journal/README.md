@@ -186,6 +186,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [figures-interfaces](figures-interfaces.md): What each language and `cairn save` cost beside C++.
 - [figures-scale](figures-scale.md): How metadata grows with keys, versions, writers and nodes.
 - [cost-of-0.6](cost-of-0.6.md): The fixes leave the main job's stall as it was, and lengthen that of `exec` a little.
+- [listed-scripts](listed-scripts.md): Of 409 testers' scripts, two showed open bugs and two were outdated.
 - [second-reading-of-tests](second-reading-of-tests.md): Of 27 older changes to tests, five were still weaker.
 - [promises-restated](promises-restated.md): Nearly all promises that the shorter manual had lost still held.
 - [leads-archive](leads-archive.md): What became of the leads on the archive, recovery and upgrades.

@@ -90,7 +90,7 @@ The other "weaker" rows were put back later:
 | The runner of known bugs | Not changed. Its scripts show bugs that are open, so a retry can hide only that one has changed its words. It can pass no fix |
 
 
-Another reader (a model) judged the changes since. It found three less strict, which are still to be put back: `moves_by_child` has no bound of time, `test_a_commit_that_is_known_to_be_gone_did_begin` does not ask about invented attempts, and the simulator's limit follows `silence_among`. E7 is also still to do.
+Another reader (a model) judged the changes since. It found three less strict, which were put back later (see below): `moves_by_child` has no bound of time, `test_a_commit_that_is_known_to_be_gone_did_begin` does not ask about invented attempts, and the simulator's limit follows `silence_among`.
 
 Two failures came from a whole run of CI:
 
@@ -118,3 +118,17 @@ A reader (a model) who had not written it judged the check that was loosened for
 The reading found [one bug](bugs/deleted-version-is-still-excused.md), and one exception that the manual lacked: the version that a rule spares [after a possible fresh start](bugs/fresh-start-without-steps-prunes-the-run.md).
 
 The simulator's limit of silence is now `node_silence * least_silence_factor`, and no longer asks the product's `silence_among`.
+
+## That reader's edits, and tests that might fail by chance
+
+Each of these then passed ten runs on a loaded machine, without sanitizers.
+
+| Test | What was done |
+|---|---|
+| `moves_by_child` | The job must stop within 30 s. A slow look at a barrier puts off the next by 1,000 times its length, but the watchers look after 10 s and 20 s of quiet regardless. The old 1 s stays in `folder_moved_by_a_child` |
+| `test_a_commit_that_is_known_to_be_gone_did_begin` and its neighbour | They ask about attempts that never began |
+| E7 | The first verdict of `verify` counts. Only exit 6 is tried again |
+| `test_the_timeout_of_a_save_covers_its_base` | Each try has a new cluster. That edit alone failed: `index` did without its base in 6 tries of 6, so it had passed only through what earlier tries left. The likely cause is that fetches which share 10 kB/s take over 2 s for the 4 KiB that count as an answer. With three times the rate and the files, the base takes as long. At 20 to 50 kB/s, 10 first tries of 10 met the timeout, at a load of 300. Six stalls in a row can still fail it |
+| `test_rm_of_batch_jobs.py` | Every `rm` is tried again on exit 6 only, which a stall of 10 s in `squeue` gives |
+| `test_nor_does_one_among_many_that_stay` | The suspicion was wrong: `prune` returns only after it has pruned, so no wait was added. But `evict` passes over a node that counts as down, whose copy could be drained again. The test now evicts until no node has a file of the version |
+| `test_nodes_that_restart_in_turn_...` | Unchanged. A kill keeps staged copies, so the suspicion was wrong for it, [though right for a lost disk](bugs/stage-is-full-beside-new-disks.md). But it passed 6 runs of 6 with the old bug put back, as its restarts seem to fall in the first pass. `test_nor_do_nodes_that_go_between_its_passes` pauses `stage` for each, and failed 8 runs of 9 with that bug |

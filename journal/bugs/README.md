@@ -364,6 +364,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [`stage` said that a version did not fit in a nearly free buffer](stage-fails-beside-a-writer.md)
 - [A `stage` under way failed with one node's disk](stage-fails-on-one-failed-disk.md)
 - [`stage` says that a version does not fit while nodes restart in turn](stage-is-full-while-nodes-restart.md)
+- [`stage` took a node's new disk for a full buffer](stage-is-full-beside-new-disks.md)
 - [`stage` exited 0 with a part of the version evicted](stage-leaves-a-part-out.md)
 - [`stage` called an unpersisted version damaged while disks failed its reads](stage-takes-failing-reads-for-damage.md)
 - [Staged copies were looked for only on today's owner, or not at all](staged-copies-go-unseen.md)

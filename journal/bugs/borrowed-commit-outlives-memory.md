@@ -5,7 +5,7 @@
   whatever took the vector's place.
 - **Cause:** Only the end of the Store aborted such a commit.
 - **Fix:** The last handle of a commit that borrows aborts it, and returns once nothing reads the memory. That counts as
-  a failure that nobody waited for, unless an exception is unwinding.
+  a failure that nobody waited for, at first only if no exception was unwinding, and [now always](ways-out-drop-a-commit.md).
 - **Test:** `test_a_commit_whose_handles_are_gone_reads_no_more` in tests/system/test_borrowed.py.
 - **Cost:** A program that lent long-lived memory and dropped both handles must now keep one. Memory that is freed
   before the handles are is beyond the library's sight.

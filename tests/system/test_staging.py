@@ -90,7 +90,8 @@ def test_nodes_that_restart_in_turn_do_not_make_the_buffer_full(start: Start) ->
     stage.finish()
 
 
-def test_nor_do_nodes_that_go_between_its_passes(start: Start) -> None:
+@pytest.mark.parametrize("upset", ["in turn", "with its disk"])
+def test_nor_do_nodes_that_go_between_its_passes(start: Start, upset: str) -> None:
     """So each pass finds segments that their owners lack."""
     cluster = start("--nodes", 5)
     put_spread(cluster)
@@ -105,10 +106,14 @@ def test_nor_do_nodes_that_go_between_its_passes(start: Start) -> None:
         wait_for("a pass", lambda: not stage.running or bytes_read_at("200kB/s") > read + 200 * KiB)
         stage.process.send_signal(signal.SIGSTOP)
         wait_for("its fetches to end", lambda: bytes_read_at("0") > bytes_read_at("0", 0.5) - 100 * KiB)
-        if node > 0:
+        if upset == "with its disk":
+            cluster.wipe(0)
+            cluster.start_node(0)
+        elif node > 0:
             cluster.start_node(node - 1)
         cluster.wait_serving()
-        cluster.kill(node)
+        if upset == "in turn":
+            cluster.kill(node)
         read = bytes_read_at("200kB/s")
         stage.process.send_signal(signal.SIGCONT)
     cluster.set_archive("rate=0")

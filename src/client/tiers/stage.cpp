@@ -1,6 +1,6 @@
 // Moves a persisted version out of the buffer, or back in.
+#include <set>
 #include <thread>
-#include <unordered_set>
 
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
@@ -13,8 +13,8 @@ namespace {
 constexpr std::uint32_t orders_per_node = 128;
 constexpr int most_crowded_passes = 3;
 
-/// For each segment that had to be fetched, a hash of it and of the node that fetched it.
-using Fetches = std::vector<std::uint64_t>;
+/// For each segment that had to be fetched, the node that fetched it and a hash of it.
+using Fetches = std::vector<std::pair<NodeId, std::uint64_t>>;
 
 Fetches stage_lacking(Context& context, const commit::Record& record) {
   Census census(context);
@@ -28,7 +28,7 @@ Fetches stage_lacking(Context& context, const commit::Record& record) {
     const auto node = std::make_shared<NodeId>();
     return [&, segment, node, staged = call_owner<protocol::StageSegment>(context, segment, node)] {
       Result<bool> lacked = staged();
-      if (lacked.ok() && lacked.value()) fetched.push_back(mix(hash_of(segment.id) + *node));
+      if (lacked.ok() && lacked.value()) fetched.emplace_back(*node, hash_of(segment.id));
       if (lacked.ok()) return;
       const Status status = lacked.failure();
       if (status.code == Errc::not_found) check_not_pruned(context, record);
@@ -58,6 +58,17 @@ Fetches stage_once_there_is_room(Context& context, const commit::Record& record)
   }
 }
 
+/// Of the nodes that answer.
+std::map<NodeId, BootId> boots_of(Context& context, const commit::Record& record) {
+  std::map<NodeId, BootId> boots;
+  const protocol::FindShards question{{{record.root.segment.id, format::staged_copy}}};
+  auto replies = context.session.links.ask_all(question, {2s});
+  for (NodeId node = 0; node < replies.size(); ++node) {
+    if (replies[node].ok()) boots[node] = replies[node].value().boot;
+  }
+  return boots;
+}
+
 }  // namespace
 
 void evict(Context& context, const commit::Record& record) {
@@ -80,13 +91,15 @@ void evict(Context& context, const commit::Record& record) {
 void stage(Context& context, const commit::Record& record) {
   context.session.require_cluster("staging");
   // A node that goes or comes gives segments new owners, which fetch them anew. Only a node that fetches one
-  // twice has pushed it out.
-  std::unordered_set<std::uint64_t> earlier;
+  // twice with no restart between, which may have cost it its disk, has pushed it out.
+  std::set<std::tuple<NodeId, std::uint64_t, BootId, BootId>> earlier;
   int crowded_passes = 0;
   for (std::size_t before = stage_once_there_is_room(context, record).size(); before > 0;) {
+    auto at_start = boots_of(context, record);
     const Fetches fetched = stage_once_there_is_room(context, record);
+    auto at_end = boots_of(context, record);
     const std::size_t if_all_are_new = earlier.size() + fetched.size();
-    earlier.insert(fetched.begin(), fetched.end());
+    for (const auto& [node, segment] : fetched) earlier.emplace(node, segment, at_start[node], at_end[node]);
     if (earlier.size() < if_all_are_new) ++crowded_passes;
     if (fetched.size() >= std::exchange(before, fetched.size()) && crowded_passes >= most_crowded_passes) {
       fail(Errc::buffer_full,
