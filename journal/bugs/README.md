@@ -550,6 +550,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [One cut link stopped the repair of a third node](cut-link-stops-all-repair.md)
 - [A node behind a firewall or a wrong MTU aborted versions](half-reachable-node-counts-as-up.md)
 - [A lease ended before its rank had been told to move](lease-ends-before-a-rank-can-move.md)
+- [A node that was cut off ran out a short deadline](cut-node-runs-out-a-short-deadline.md)
 - [A failover never ended under many ranks](failover-never-ends-in-a-crowd.md)
 - [After a failover, a former home's word ended a rank's lease](former-home-ends-a-lease.md)
 - [Ranks that had not come took the coordinator's memory](absent-ranks-swell-the-coordinator.md)

@@ -11,10 +11,10 @@ using testing::HasSubstr;
 
 class Deadline : public testing::Test, public Rig {
  protected:
-  void join(std::uint32_t rank) {
+  void join(std::uint32_t rank, NodeId home = 1, Millis deadline = 30s) {
     Report& writer = writers.emplace_back(writer_of(1 + rank, 1, rank, 2));
-    writer.writing->options.deadline = 30s;
-    report(1, writer);
+    writer.writing->options.deadline = deadline;
+    report(home, writer);
     settle();
     writer.admitted = true;
     writer.writing->txn = verdicts.at(writer.party).txn;
@@ -37,6 +37,20 @@ class Deadline : public testing::Test, public Rig {
       run(14s, working);
       fail_over();
     }
+  }
+
+  /// Rank 1 needs longer than the deadline of 2 s to get from a home that is cut off to that of rank 0.
+  void move_slowly(bool failover) {
+    join(0, 1, 2s);
+    join(1, 2, 2s);
+    pass(300ms);
+    dead.insert(2);
+    if (failover) fail_over();
+    const Report away = writers.back();
+    writers.pop_back();
+    run(3s, 1);
+    writers.push_back(away);
+    run(3s, 2);
   }
 
   std::vector<Report> writers;
@@ -76,6 +90,18 @@ TEST_F(Deadline, SparesARankThatGoesOnJustAfterAFailover) {
   run(1s, 2);
   run(25s, 1);
   EXPECT_EQ(verdicts.at(1).state, State::open);
+}
+
+TEST_F(Deadline, StandsWhileARanksHomeIsCutOff) {
+  move_slowly(false);
+  ASSERT_EQ(verdicts.at(1).ending.message, "");
+  run(3s, 1);
+  EXPECT_THAT(verdicts.at(1).ending.message, HasSubstr("no progress from rank 1"));
+}
+
+TEST_F(Deadline, StandsWhileARankHasYetToFindTheNewCoordinator) {
+  move_slowly(true);
+  EXPECT_EQ(verdicts.at(1).ending.message, "");
 }
 
 }  // namespace
