@@ -38,5 +38,5 @@ Readers (models) left these about later fixes:
 |---|---|---|
 | A quota excuses one version twice | Ran, with mock nodes | [Fixed](bugs/deleted-version-is-still-excused.md) |
 | A version that does not count is also taken to be about to expire | Read | True, and left. A save may then wait for the drain before it is refused. No commit goes by that figure, and past the bound on what does not count, the wait is right |
-| `stage` says "does not fit" if kills lose its copies | Ran | Not by kills. Four stagings on five nodes met 16 to 48 restarts each, two of them with a new disk every time, and all exited 0. A kill loses no confirmed copy. A tester (a model) did get exit 5, by giving one node a new disk in each of four passes |
-| `outcome` denies gone commits of a job that is not fenced | Read | None that is new. A recovery that may lack commits fences every job that its records or the bulletin name (`fence_owners`, `take_bulletin`). Any other is [one that the archive had not heard of](bugs/outcome-is-wrong-after-a-lost-backlog.md) |
+| `stage` says "does not fit" if kills lose its copies | Ran | Not by kills. Four stagings on five nodes met 16 to 48 restarts each, two of them with a new disk every time, and all exited 0. A kill loses no confirmed copy. A tester (a model) did get exit 5, by giving one node a new disk in each of four passes, and that is [fixed](bugs/stage-is-full-beside-new-disks.md) |
+| `outcome` denies gone commits of a job that is not fenced | Read | True only of a known bug. A recovery that may lack commits fences every job that its records or the bulletin name (`fence_owners`, `take_bulletin`). Any other is [one that the archive had not heard of](bugs/outcome-is-wrong-after-a-lost-backlog.md), which has since been partly fixed |
