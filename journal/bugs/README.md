@@ -12,6 +12,9 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A late copy of an entry let an ousted batch job back in](late-entry-forgets-an-ousted-job.md)
 - [A batch job was refused after its own save](batch-job-is-refused-after-its-own-save.md)
 - [A job's lost save passed for later than what it did after the recovery](lost-save-outdates-a-restore.md)
+- [A note on an old step took the run back](note-on-an-old-step.md)
+- [A job that had renamed its folder undid a `rewind`](renamed-folder-hides-a-restore.md)
+- [`rm` did not see a batch job whose credential may only read](rm-misses-a-job-that-may-only-read.md)
 - [A requeued Slurm job counted as its first try, if it had inherited the count](inherited-restart-count.md)
 - [`put --base step:N` built on a version of another step](put-follows-a-rewritten-base.md)
 - [Two errors named the wrong cause](old-verdicts-mislead.md)

@@ -66,6 +66,15 @@ def test_no_answer_is_no_proof(shared: Cluster, run: str, tmp_path: Path, job: d
     site.remove(0, "--job-ended")
 
 
+def test_the_jobs_credential_need_only_allow_reading(shared: Cluster, run: str, tmp_path: Path) -> None:
+    site = Site(shared, run, tmp_path, f"echo RUNNING {USER}")
+    site.save({})
+    file = tmp_path / "plots.toml"
+    shared.run("credential", "issue", "plots", "--access", "read", "--run", run, "--output", file)
+    site.call(JOB, "restore", 1, tmp_path / "out", "--config", file)
+    assert "SLURM_JOB_ID=7" in site.remove(REFUSED)
+
+
 @pytest.mark.parametrize("use", ["put", "restore", "get"])
 def test_the_job_need_not_have_saved_last(shared: Cluster, run: str, tmp_path: Path, use: str) -> None:
     site = Site(shared, run, tmp_path, f'case "$*" in *--jobs=7) echo RUNNING {USER}; esac')

@@ -259,6 +259,38 @@ TEST_F(Lines, OnlyARestoreIntoItsFolderAnswersARewind) {
   save(6, 100, in_place);
 }
 
+TEST_F(Lines, ARewindAbandonsARestoreIntoAnyFolder) {
+  const Saving elsewhere{.judged = false, .intent = {.folder = 2}};
+  restore(3, "second", 1);
+  restore(1, "second", 3);
+  rewind(4, 2, "colleague");
+  EXPECT_THAT(refusal(5, 140, elsewhere), HasSubstr("state is older"));
+  restore(4, "second", 1);
+  save(5, 140, elsewhere);
+  // A version that was abandoned already can only have been looked at.
+  restore(3, "third", 1);
+  save(6, 160, {.job = "third", .judged = false});
+}
+
+TEST_F(Lines, ANoteOnAnOlderStepDoesNotGoBack) {
+  EXPECT_THAT(refusal(4, std::nullopt, {.job = "note", .base = 1}), HasSubstr("neither saved nor read"));
+  rewind(4, 2);
+  EXPECT_THAT(refusal(5, std::nullopt, {.job = "note", .base = 3}), HasSubstr("neither saved nor read"));
+  save(5, std::nullopt, {.job = "note", .base = 2});
+  save(6, std::nullopt, {.job = "another note", .base = 5});
+  restore(6, "third");
+  save(7, std::nullopt, {.job = "third", .base = 1});
+}
+
+TEST(Line, ReadersPushOutNoWritersRead) {
+  Ledger ledger({});
+  ledger.save(Record{.txn = TxnId{1}, .run = "run", .version = 1, .state = State::persisted, .order = 1});
+  note_use(ledger, "run", "PBS_JOBID=writer", true);
+  for (int job = 0; job < 1100; ++job) note_use(ledger, "run", fmt::format("PBS_JOBID={}", job), false);
+  EXPECT_EQ(ledger.run("run").starts.size(), 1025);
+  EXPECT_EQ(ledger.run("run").starts.front().origin, "PBS_JOBID=writer");
+}
+
 TEST_F(Lines, AStepThatHasGoneBackAnswersARewindToo) {
   const Saving in_place{.intent = {.folder = 1}};
   restore(3, "second", 1);
