@@ -29,7 +29,8 @@ def test_commands_take_a_step(shared: Cluster, run: str, tmp_path: Path) -> None
     assert shared.run("get", run, "step:100", "data", *alone).text == "at 100"
     assert shared.run("watch", run, "--after", "step:50", "--count", 2).text == "2\n3\n"
     assert shared.run("watch", run, "--after", "step:-9", "--count", 1, "--steps").text == "1 step:-5\n"
-    shared.run("put", run, 9, "--base", "step:100")
+    assert "second history" in shared.run("put", run, 9, "--base", "step:100", code=REFUSED).err
+    shared.run("put", run, 9, "--base", "step:100", "--history", "trust")
     assert shared.run("get", run, 9, "data").text == "at 100"
 
 
