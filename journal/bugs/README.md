@@ -199,6 +199,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Under `cairn exec`, a link can lead to the checkpoint before the restart point](exec-puts-back-the-link-of-the-checkpoint-before.md)
 - [A job that had lost its run marked the restart point unfit](exec-fenced-job-marks-the-restart-point-unfit.md)
 - [Under `cairn exec`, ranks disagreed on whether a pruned file was there](exec-hangs-writing-over-a-pruned-file.md)
+- [Under `cairn exec`, making room for a checkpoint spoilt the one before](exec-marks-every-replaced-checkpoint-unfit.md)
+- [Under `cairn exec`, the second of two names joined the first checkpoint](exec-takes-the-second-of-two-names-for-a-late-file.md)
+- [Under `cairn exec`, a last name or a marker came too late for its version](exec-misses-a-late-name-or-marker.md)
+- [Tests of `cairn exec` could fail after a stall](exec-tests-fail-after-a-stall.md)
 - [Two calls did not find a file under `cairn exec`](exec-two-calls-miss-a-stub.md)
 - [Open bugs of `cairn exec` that only a guess or speed work would cure](exec-cannot-tell.md)
 

@@ -1,10 +1,13 @@
 """Jobs of programs that know nothing of Cairn, with and without `cairn exec`."""
 
+import functools
 import os
 import subprocess
+import time
 from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -39,6 +42,7 @@ class Site:
     on_host: Sequence[object] = ()  # What starts each rank's command.
     meanwhile: Callable[[], object] = field(default=lambda: None)  # What the test does while a job runs.
     code: int = 0  # The last job's.
+    was_slow: bool = False  # A job took 2 s or more from MPI_Init on.
 
     def __post_init__(self) -> None:
         self.folder.mkdir(exist_ok=True)
@@ -46,7 +50,8 @@ class Site:
     def launch(self, ranks: int, *argv: object, succeeds: bool | None = True, **env: str) -> str:
         """Returns all that the job printed."""
         words = [*LAUNCHERS[self.mpi], "-n", str(ranks), *map(str, [*self.on_host, *argv])]
-        env = {**self.cluster.env, **ENVIRONMENT, **self.env, **env}
+        (began := self.folder.with_name(f"{self.folder.name}.began")).unlink(missing_ok=True)
+        env = {**self.cluster.env, **ENVIRONMENT, **self.env, **env, "BEGAN": str(began)}
         with subprocess.Popen(words, env=env, cwd=self.folder, text=True, stdin=subprocess.DEVNULL,
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT) as job:
             try:
@@ -55,6 +60,7 @@ class Site:
             finally:
                 job.terminate()  # Unlike a kill, this lets mpirun end its ranks.
         self.code = job.returncode
+        self.was_slow |= began.exists() and time.time() - began.stat().st_mtime >= 2
         assert succeeds in (None, job.returncode == 0), output
         return output
 
@@ -85,6 +91,24 @@ class Site:
     def left(self) -> list[str]:
         """All that is in the folder."""
         return sorted(os.listdir(self.folder))
+
+
+def needs_no_stall(test: Callable[..., None]) -> Callable[..., None]:
+    """For a program whose calls must come within 2 s of each other, as a busy host may not let them.
+
+    A failure counts at once if no job was slow enough for that, and otherwise if it comes three times.
+    """
+    @functools.wraps(test)
+    def judged(site: Site, **others: Any) -> None:
+        for _ in range(2):
+            try:
+                return test(site=site, **others)
+            except AssertionError:
+                if not site.was_slow:
+                    raise
+            site = Site(site.cluster, f"{site.run}-2", site.folder.with_name(f"{site.folder.name}-again"))
+        test(site=site, **others)
+    return judged
 
 
 def compiled(site: Site, name: str) -> Path:

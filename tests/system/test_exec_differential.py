@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import pytest
 
-from exec_support import PROGRAMS, Site, preloadable
+from exec_support import PROGRAMS, Site, needs_no_stall, preloadable
 from faults.cluster import BIN, Cluster
 
 pytestmark = preloadable
@@ -102,12 +102,17 @@ def test_it_resumes_as_without_cairn(shared: Cluster, run: str, tmp_path: Path, 
         assert int(under.said["from"]) >= int(without.said["from"]) - was_sudden, (kills, plain, captured)
 
 
+@pytest.fixture
+def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
+    return Site(shared, run, tmp_path / "job")
+
+
 @pytest.mark.parametrize(("habit", "flags", "words"), [
     ("moves_by_child", RENAMED, "another process has renamed"),
     ("waves", RENAMED, "write one checkpoint in turns"),
     ("stays_open", NOTED, "open for writing")])
-def test_what_cannot_be_saved_is_stopped_at_once(shared: Cluster, tmp_path: Path, habit: str,
-                                                 flags: list[str], words: str) -> None:
-    site = Site(shared, habit, tmp_path / "job")
+@needs_no_stall
+def test_what_cannot_be_saved_is_stopped_at_once(site: Site, habit: str, flags: list[str],
+                                                 words: str) -> None:
     assert words in site.exec(RANKS, flags, *SOLVER, habit, LAST, *Kill(), succeeds=False)
     assert int(said_in(site).get("wrote", 0)) <= 1 and site.fit() == []

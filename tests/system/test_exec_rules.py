@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from exec_support import PROGRAMS, Site, files_in, preloadable
+from exec_support import PROGRAMS, Site, files_in, needs_no_stall, preloadable
 from faults.cluster import BIN, Cluster, wait_for
 
 pytestmark = preloadable
@@ -23,15 +23,21 @@ def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
 
 
 @pytest.mark.parametrize(("case", "fit"), [
-    ("empty_probe", [1]), ("reopened_and_buffered", [1, 2]), ("read_and_buffered", [1, 3]),
+    ("empty_probe", [1]), ("reopened_and_buffered", [1, 2]),
     ("written_over_by_all", [1, 2]), ("reserved", [1]), ("seeks_in_a_shared_stream", [1]),
     ("keeps_errno", [1]), ("many_files", [1]), ("deleted_file_is_let_go", [1]),
-    ("barrier_in_unlike_threads", [1]), ("deletes_its_marker_first", [1]), ("asks_about_its_path", [1]),
+    ("barrier_in_unlike_threads", [1]), ("asks_about_its_path", [1]),
     ("reads_a_replaced_file", [1, 2]), ("holds_a_lock_file", [1]), ("writers_rotate", [1, 2])])
-def test_a_correct_program_is_saved(site: Site, tmp_path: Path, case: str, fit: list[int]) -> None:
-    Site(site.cluster, site.run, tmp_path / "plain").launch(2, *CASES, case)
+def test_a_correct_program_is_saved(site: Site, case: str, fit: list[int]) -> None:
+    (plain := Site(site.cluster, site.run, Path(f"{site.folder}-plain"))).launch(2, *CASES, case)
     site.exec(2, FLAGS, *CASES, case)
-    assert site.fit() == fit and site.files(fit[-1]) == files_in(tmp_path / "plain", "chk")
+    assert site.fit() == fit and site.files(fit[-1]) == files_in(plain.folder, "chk")
+
+
+@pytest.mark.parametrize(("case", "fit"), [("read_and_buffered", [1, 3]), ("deletes_its_marker_first", [1])])
+@needs_no_stall
+def test_so_is_one_whose_calls_follow_at_once(site: Site, case: str, fit: list[int]) -> None:
+    test_a_correct_program_is_saved(site, case, fit)
 
 
 def test_a_collective_write_ends_with_the_whole_size(site: Site) -> None:
@@ -113,6 +119,7 @@ def test_a_first_job_that_saves_nothing_is_undone(site: Site, state: str, way: s
 
 
 @pytest.mark.parametrize("case", ["writes_each_field", "writes_a_file_after_the_end"])
+@needs_no_stall
 def test_a_first_checkpoint_may_not_go_on(site: Site, case: str) -> None:
     output = site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, case, succeeds=False)
     assert "in turns" in output and site.fit() == []
@@ -139,9 +146,11 @@ def test_a_restart_may_delete_several_checkpoints_as_bad(site: Site) -> None:
     assert site.fit() == [1]
 
 
-def test_an_empty_marker_joins_its_checkpoint(site: Site) -> None:
-    site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, "marks_after_a_barrier")
-    assert site.files(site.fit()[-1]) == {"chk.2": b"chk.2", "chk.2.ok": b""}
+@pytest.mark.parametrize("ending", ["", ".h5"])
+@needs_no_stall
+def test_an_empty_marker_joins_its_checkpoint(site: Site, ending: str) -> None:
+    site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, "marks_after_a_barrier", ending)
+    assert site.files(site.fit()[-1]) == {f"chk.2{ending}": f"chk.2{ending}".encode(), "chk.2.ok": b""}
 
 
 @pytest.mark.parametrize(("words", "fit"), [
@@ -159,6 +168,7 @@ def test_a_checkpoint_that_is_deleted_as_bad_turns_unfit(site: Site, words: str,
 
 
 @pytest.mark.parametrize(("names", "left"), [("chk.2.busy", "chk.2"), ("chk.2.busy chk.2", "chk.1")])
+@needs_no_stall
 def test_a_deleted_marker_leaves_its_checkpoint(site: Site, names: str, left: str) -> None:
     site.exec(1, FLAGS, *CASES, "marks_as_unfinished", *names.split())
     assert site.files(site.fit()[-1]) == {left: b"whole"}
@@ -188,6 +198,13 @@ def test_a_checkpoint_gets_its_last_name(site: Site, name: str, flags: list[str]
     assert site.files(site.fit()[-1]) == {name: b"whole"}
 
 
+@needs_no_stall
+def test_a_barrier_may_come_before_it_loses_a_suffix(site: Site) -> None:
+    site.exec(1, FLAGS, *CASES, "renames_after_a_barrier", succeeds=False)
+    assert site.files(site.fit()[-1]) == {"chk.1": b"whole"}
+
+
+@needs_no_stall
 def test_a_new_number_of_ranks_proves_the_end_again(site: Site) -> None:
     flags = ["--match", "chk*", "--end", "rename"]
     site.exec(1, flags, *CASES, "writes_one_rank_at_a_time")

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import pytest
 
-from exec_support import PROGRAMS, Site, compiled, preloadable
+from exec_support import PROGRAMS, Site, compiled, needs_no_stall, preloadable
 from faults.cluster import Cluster, wait_for
 from support import MiB
 
@@ -100,6 +100,7 @@ def test_a_slow_ranks_end_file_is_late_too(site: Site) -> None:
 
 @pytest.mark.parametrize(("case", "versions"), [
     ("next_has_another_name", [{"chk.100": b"whole"}, {"chk.final": b"whole"}]),
+    ("meets_before_each_sign", [{"chk.odd": b"whole"}, {"chk.even": b"whole"}]),
     ("prepares_the_next", [{"chk": b"1", "note": b"1"}])])
 def test_the_next_checkpoint_is_not_late(site: Site, case: str, versions: list[dict[str, bytes]]) -> None:
     hold_until_saved(site)
@@ -149,6 +150,7 @@ def test_a_closed_file_is_unfit_after_a_failure(site: Site, status: int, fit: li
 @pytest.mark.parametrize(("words", "fit"), [
     ("half 1 ends", [1]), ("half 1 aborts", [1]), ("half 255", [1]), ("half 99 ends", [1, 2]),
     ("half 1 meets ends", [1, 2]), ("whole 1 ends", [1, 2]), ("whole 1 aborts", [1, 2])])
+@needs_no_stall
 def test_a_failure_counts_though_the_close_has_committed(site: Site, words: str, fit: list[int]) -> None:
     site.exec(2, ["--match", "chk*", "--end", "close"], *CASES, "closes_together_and_fails", *words.split(),
               succeeds=False)
@@ -171,6 +173,14 @@ def test_a_version_stays_fit_if_the_program_keeps_it(site: Site, case: str, fit:
     hold_until_saved(site)
     site.exec(1, FLAGS, *CASES, case, succeeds=None)
     assert (site.saved(), site.fit()) == ([1], fit)
+
+
+@pytest.mark.parametrize(("names", "fit"), [
+    ("chk.cells chk.head chk.tmp", [1]), ("chk.cells", [1]), ("chk.tmp", [1, 2])])
+def test_making_room_leaves_the_restart_point_whole(site: Site, names: str, fit: list[int]) -> None:
+    hold_until_saved(site)
+    site.exec(1, FLAGS, *CASES, "makes_room_and_dies", *names.split(), succeeds=False)
+    assert site.saved() == site.fit() == fit
 
 
 def test_a_run_starts_afresh_if_its_first_checkpoint_was_never_whole(site: Site) -> None:

@@ -1,6 +1,7 @@
 """Small programs for two ranks, which know nothing of Cairn: calls.py NAME runs one from call_cases."""
 
 import importlib
+import os
 import sys
 from pathlib import Path
 
@@ -21,6 +22,7 @@ def main(name: str) -> None:
         Path("chk").write_text("early")
     if name != "without_mpi":
         MPI.Init_thread()
+        open(os.environ.get("BEGAN", os.devnull), "a").close()
         CASES.get(name, save)()
         MPI.Finalize()
     if name == "after_mpi":

@@ -185,6 +185,7 @@ class Solver:
 
 
 def main() -> None:
+    open(os.environ.get("BEGAN", os.devnull), "a").close()
     solver = Solver()
     say(f"from {min(WORLD.allgather(solver.step))}")
     WORLD.Barrier()

@@ -121,9 +121,11 @@ def writes_each_field() -> None:
 
 @case
 def writes_a_file_after_the_end() -> None:
+    began = time.monotonic()
     write_and_rename("chk.fields")
     Path("chk.clock").write_text("1")
-    while True:
+    was_prompt = time.monotonic() - began < 2  # If not, no stop need come.
+    while was_prompt:
         time.sleep(0.01)
         WORLD.Barrier()
 
@@ -131,7 +133,7 @@ def writes_a_file_after_the_end() -> None:
 @case
 def marks_after_a_barrier() -> None:
     for name in "chk.1", "chk.2":
-        write_and_rename(name)
+        write_and_rename(name + sys.argv[2])
         Path(f"{name}.ok").touch()
         WORLD.Barrier()
 
@@ -235,6 +237,15 @@ def renames_after_the_close() -> None:
     file.Write_at_all(0, b"whole")
     file.Close()
     os.rename("new.rst", sys.argv[2])
+
+
+@case
+def renames_after_a_barrier() -> None:
+    save("chk.1.new")
+    WORLD.Barrier()
+    os.rename("chk.1.new", "chk.1")
+    WORLD.Barrier()
+    os.kill(os.getpid(), signal.SIGKILL)
 
 
 @case

@@ -159,6 +159,18 @@ def withdraws() -> None:
 
 
 @case
+def makes_room_and_dies() -> None:
+    for name in "chk.cells", "chk.head", "chk.tmp":
+        Path(name).write_text("whole")
+    sign()
+    compute("saved")
+    for name in sys.argv[2:]:
+        os.remove(name)
+    WORLD.Barrier()
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@case
 def dies_in_the_other_name() -> None:
     Path("chk.a").write_text("whole")
     sign()
@@ -180,6 +192,15 @@ def fails_before_its_file() -> None:
 def next_has_another_name() -> None:
     for name in "chk.100", "chk.final":
         Path(name).write_text("whole")
+        sign()
+        compute("saved")
+
+
+@case
+def meets_before_each_sign() -> None:
+    for name in "chk.odd", "chk.even":
+        Path(name).write_text("whole")
+        WORLD.Barrier()
         sign()
         compute("saved")
 
