@@ -8,3 +8,4 @@
 - **Limit:** a kill, or another rank's abort, within those 5 s leaves it fit.
 - **Second cases:** the job had restarted from it, or deleted two (`exec-revives-a-checkpoint-deleted-at-restart`). All versions after the newest that is left now turn unfit: `test_a_restart_may_delete_several_checkpoints_as_bad`.
 - **Script of the limit:** `exec-keeps-a-deleted-checkpoint-after-a-kill`.
+- **Built and undone for that:** marking within the `unlink`. The script passed, and three of the six tests of deletions failed: making room and cleaning up each left whole versions unfit. Up to the kill, those programs make the script's calls, so a note for the next job could not tell them apart either.
