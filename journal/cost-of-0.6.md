@@ -34,9 +34,52 @@ A tiny version is 1 to 2 ms slower in every pair. The cause has not been looked 
 | `exec`, a stream | 0.143, 0.155, 0.172 | 0.157, 0.174, 0.177 |
 | The stream's longest | 0.172, 0.202, 0.213 | **0.404, 0.411, 0.489** |
 
-Every pair is slower, by 1 to 17%. One stall of the stream is over twice as long in each run, and its cause has not been looked for.
+Every pair is slower, by 1 to 17%. One stall of the stream is over twice as long in each run; [see below](#the-long-stall).
 
-Not timed: the drain, the read before a restart point's eviction, `save --base`, `reuse`, borrowed memory, the mount, and reads into a device.
+## With the leads' fixes
+
+03f4f55 and 83949c7, in turn as before.
+
+| | 0.5.0 | With the fixes |
+|---|---|---|
+| `bench/sick_node.py --steps drain --ranks 24`, s | 9.2, 9.1, 8.6 | 9.6, 8.5, 8.9 |
+| `bench/sick_node.py --steps stall --faults killed --sick 2`, s | 9.0, 9.3, 8.7 | 9.1, 8.8, 9.1 |
+| `bench/job.sh` on one disk: first stall, s | 1.42, 1.72, 1.38 | 1.24, 1.31, 1.71 |
+| Later stalls | 1.50 and 1.80; 1.57 and 2.32; 1.29 and 1.43 | 1.24 and 1.20; 1.43 and 1.29; 1.59 and 1.64 |
+| Restart | 1.05, 1.05, 0.88 | 0.86, 0.96, 0.95 |
+| A cell's p99, ms | 40, 42, 26 | 15, 23, 30 |
+| `bench/commits.sh`: 8 KiB on 8 ranks, ms | 7.6, 9.1, 8.3 | 8.9, 8.7, 9.3 |
+| 4 KiB on each of 256 | 52, 59, 55 | 56, 61, 56 |
+| 128 MB in large blocks | 55, 69, 57 | 67, 62, 68 |
+| 128 MB in 2 million | 415, 409, 492 | 429, 463, 406 |
+| The commit of 8,000 simulated ranks | 49, 58, 52 | 55, 54, 50 |
+| The coordinator's CPU at a begin, s | 0.26, 0.27, 0.25 | 0.28, 0.24, 0.28 |
+| At a finish | 0.29, 0.32, 0.27 | 0.27, 0.23, 0.26 |
+| At a failover | 0.24, 0.27, 0.24 | 0.28, 0.26, 0.27 |
+
+The host took CPU from some runs of both sides, so only differences that show in every pair count. The commit itself is such a one: 3.5, 4.3 and 3.9 ms became 4.4, 4.4 and 4.7 for the tiny version,
+and 3.2, 3.6 and 4.5 became 5.6, 5.1 and 4.9 for 128 MB. That fits the one more round trip of the poll, but was not traced.
+
+## The long stall
+
+The first guess was something in `exec`'s streams. But with every stall printed, the long one was a job's second checkpoint, and the library and the view had such stalls too.
+The benchmark's buffer is 1 GiB, and its four runs each keep a restart point of 256 MiB. So one job's checkpoint evicts another's restart point, and that is now [read back first](last-good-copy.md).
+With a buffer of 6 GiB, the long stall is gone. The read itself was not traced.
+
+| `bench/exec.sh`, s | 0.5.0 | With the fixes |
+|---|---|---|
+| 1 GiB: the library, median of ten | 0.123, 0.155, 0.150 | 0.151, 0.149, 0.151 |
+| Blocks | 0.142, 0.174, 0.172 | 0.169, 0.177, 0.165 |
+| A view | 0.144, 0.179, 0.158 | 0.174, 0.177, 0.179 |
+| A stream | 0.145, 0.171, 0.178 | 0.179, 0.173, 0.182 |
+| The longest of all | 0.187, 0.248, 0.256 | **0.481, 0.459, 0.463** |
+| 6 GiB: the library, median of five | 0.098, 0.121, 0.120 | 0.104, 0.114, 0.141 |
+| Blocks | 0.103, 0.122, 0.122 | 0.111, 0.133, 0.153 |
+| A view | 0.104, 0.131, 0.118 | 0.114, 0.138, 0.150 |
+| A stream | 0.102, 0.126, 0.126 | 0.110, 0.122, 0.143 |
+| The longest of all | 0.114, 0.137, 0.139 | 0.124, 0.145, 0.168 |
+
+Not timed: `save --base`, `reuse`, borrowed memory, the spool, the mount, and reads into a device.
 
 ## Threads
 
