@@ -13,6 +13,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A batch job was refused after its own save](batch-job-is-refused-after-its-own-save.md)
 - [A job's lost save passed for later than what it did after the recovery](lost-save-outdates-a-restore.md)
 - [A note on an old step took the run back](note-on-an-old-step.md)
+- [A mark on an abandoned version made the new line unfit](mark-reaches-a-branch.md)
 - [A job that had renamed its folder undid a `rewind`](renamed-folder-hides-a-restore.md)
 - [`rm` did not see a batch job whose credential may only read](rm-misses-a-job-that-may-only-read.md)
 - [A requeued Slurm job counted as its first try, if it had inherited the count](inherited-restart-count.md)

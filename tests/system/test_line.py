@@ -73,6 +73,16 @@ def test_a_save_on_a_base_continues_what_its_job_restored(shared: Cluster, run: 
     assert line(shared, run)[4] == (1, False)
 
 
+def test_a_mark_does_not_reach_a_branch_through_the_base_that_it_left(shared: Cluster, run: str,
+                                                                      tmp_path: Path) -> None:
+    BatchJob(shared, run, tmp_path, 101).save(60, 80, 100)
+    job = BatchJob(shared, run, tmp_path, 102)
+    job.restore(1)
+    job.save(70, 90, flags=("--history", "branch", "--base", "restart"))
+    shared.run("mark", run, 3, "unfit")
+    assert [(one["unfit"], one["base"]) for one in shared.json("ls", run)[3:]] == [(False, None), (False, 4)]
+
+
 def test_an_unfit_fresh_start_leaves_no_restart_point(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
     BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "branch"))

@@ -308,10 +308,17 @@ TEST_F(Lines, ABranchContinuesWhatItRestoredWhateverItsStep) {
 }
 
 TEST_F(Lines, ABaseThatOnlySparesBytesIsNoParent) {
+  // As the command does, which is told to do without a base that it leaves.
+  const auto save_off = [&](VersionId id, const std::string& job) {
+    Saving how{.job = job, .history = History::branch, .base = id - 1, .intent = {BaseIs::bytes}};
+    EXPECT_EQ(refusal(id, 100, how), other_choice_of_base);
+    how.base.reset();
+    save(id, 100, how);
+  };
   restore(2);
-  save(4, 100, {.history = History::branch, .base = 3, .intent = {BaseIs::bytes}});
+  save_off(4, "second");
   EXPECT_THAT(abandoned(), ElementsAre(3));
-  save(5, 100, {.job = "unseen", .history = History::branch, .base = 4, .intent = {BaseIs::bytes}});
+  save_off(5, "unseen");
   EXPECT_THAT(abandoned(), ElementsAre(3, 4));
 }
 
