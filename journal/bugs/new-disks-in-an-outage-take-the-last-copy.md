@@ -11,5 +11,6 @@
 - **Rejected.** The ordinary repair of kept versions: it sets room aside, holds up retirements, and never ends for an evicted index. Rebuilding at once, with no sign of an outage: wrong bytes would then stay in the archive.
 - **Cost.** After a new disk in an outage, `wait` takes 7 s more, which is how long the archive gets to answer. If the new disk has no room for the shards, it waits for the archive.
   Each later coordinator repeats the checks until that node restarts, and status counts them as repairs.
-- **Not covered.** Dead hosts that are retired with no new one. No node reports an empty disk then. That was read, not tried.
+- **The same mistake elsewhere.** Three dead hosts that were retired in turn lost the version even with no outage, since no node reported an empty disk. A retirement now counts as one: `test_nor_do_dead_ones_that_are_retired_in_turn`.
+- **Not covered.** That a check is due is known only in memory: the coordinator's, and that of the new node or of all that saw the retirement. If they all restart before it ends, it waits for the next new disk.
 - **Test.** `test_in_an_outage_a_restart_point_outlives_new_disks`.

@@ -202,6 +202,17 @@ def test_nodes_that_retire_take_no_last_good_copy_with_them(start: Start) -> Non
     check_alone(cluster, 1, 8 * MiB)
 
 
+def test_nor_do_dead_ones_that_are_retired_in_turn(start: Start) -> None:
+    cluster = start("--nodes", 7, "--capacity", "512MiB")
+    put_persisted(cluster, 1, 40 * MiB)
+    damage(largest(packs(cluster)))
+    for node in 4, 5, 6:
+        cluster.run("wait")
+        cluster.kill(node)
+        cluster.run("retire", node)
+    check(cluster, "r", 1, 40 * MiB)
+
+
 @pytest.mark.parametrize("command", ["prune", "retain"])
 def test_two_versions_that_share_a_pack_count_as_one(cluster: Cluster, command: str) -> None:
     put_cold(cluster, "r", 1, MiB)

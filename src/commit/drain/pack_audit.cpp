@@ -317,6 +317,10 @@ void PackAudit::guard_exposed(bool in_outage) {
   const Millis before = emptied_;
   if (std::exchange(exposed_upheavals_, roster.upheavals()) != roster.upheavals()) {
     for (const NodeId node : roster.up_nodes()) emptied_ = std::max(emptied_, roster.facts(node).emptied);
+    // A dead node that retires takes its shards with it too.
+    const auto retired = std::ranges::count_if(ledger.members(), &NodeRecord::retired);
+    if (std::exchange(retired_, retired).value_or(retired) < retired)
+      emptied_ = std::max(emptied_ + 1ms, state_.wall);
   }
   for (auto run = ledger.runs().begin(); emptied_ > before && run != ledger.runs().end(); ++run) {
     const Record* point = newest_fit(ledger, run->second, is_persisted);

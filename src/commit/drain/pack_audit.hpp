@@ -129,6 +129,7 @@ class PackAudit {
   std::map<TxnId, Exposed> exposed_;  ///< Restart points that may have lost shards.
   Millis emptied_{0};                 ///< The latest of the nodes', when those were chosen.
   std::uint64_t exposed_upheavals_ = 0;
+  std::optional<std::ptrdiff_t> retired_;  ///< How many nodes had, at that time.
   std::set<std::pair<TxnId, TxnId>>
       doubted_loans_;  ///< Unpersisted restart points, and lenders that have lost packs.
 

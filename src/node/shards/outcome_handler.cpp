@@ -178,6 +178,11 @@ commit::NodeFacts OutcomeHandler::facts() {
   if (capacity_bytes_ ? usage.capacity_bytes < *capacity_bytes_ : usage.txns.empty() || usage.has_empty_disk)
     emptied_ = facts.wall;
   capacity_bytes_ = usage.capacity_bytes;
+  // So the next coordinator learns of a retirement whose checks may not have ended.
+  const auto map = node_.links().map();
+  if (const auto retired = std::ranges::count_if(map->members, &NodeRecord::retired);
+      !map->members.empty() && std::exchange(retired_, retired).value_or(retired) < retired)
+    emptied_ = facts.wall;
   facts.emptied = emptied_;
   facts.evicting = guard_.evicting();
   facts.evicting.free_bytes = usage.capacity_bytes - std::min(usage.capacity_bytes, usage.used_bytes);
@@ -187,8 +192,7 @@ commit::NodeFacts OutcomeHandler::facts() {
     if (txn.evictable && !txn.kept && txn.shard_bytes > 0) surplus[txn.txn] = false;
   }
   facts.evicting.has_any = !surplus.empty();
-  if (const auto map = node_.links().map();
-      node_.self < map->members.size() && !map->members[node_.self].active())
+  if (node_.self < map->members.size() && !map->members[node_.self].active())
     guard_.set_surplus(std::move(surplus));
   return facts;
 }

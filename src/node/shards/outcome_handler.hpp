@@ -61,6 +61,7 @@ class OutcomeHandler {
   bool eviction_due_ = false;
   std::optional<std::uint64_t> capacity_bytes_;  ///< In the last facts.
   Millis emptied_{0};
+  std::optional<std::ptrdiff_t> retired_;  ///< How many nodes had, by the last facts.
   DamageCount damage_;
   RepairBacklog arrears_{node_};
   Pool chores_{1};
