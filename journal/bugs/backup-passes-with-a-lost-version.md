@@ -10,3 +10,6 @@ The manual then lets the operator drop the backup before, which was the last pla
 **Fix.** A version that was ever persisted is checked until it is pruned. One that a recovery gave up was never in the archive, and the operator has accepted its loss.
 
 **Test.** `test_the_check_fails_for_a_version_that_is_known_to_be_lost` in `tests/system/test_backup.py`.
+
+**Later.** A tester (a model) found that no backup then passes, and that the manual said only to try again (`no-backup-passes-after-an-older-archive`). The check is right, as the backup before may have the only copy.
+The manual now has the way out. After `cairn rm` of the lost version, the tester's script passed.
