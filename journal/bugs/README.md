@@ -213,6 +213,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Open: loops of `get` on an archive alone fetch nearly twice their bytes](archive-readers-fetch-bytes-twice.md)
 - [Open: a Store says `Lost` after the cluster has gone back past a recovery](store-stays-lost-after-going-back.md)
 - [An attribute with no name, or a time of NaN, spoiled an export](export-of-odd-attributes.md)
+- [An export replaced an attribute that had one of its own names](export-replaces-an-attribute.md)
 - [A JAX array could be saved before it was filled](jax-array-is-saved-before-it-is-filled.md)
 - [yt's covering grids had wrong cells from a ratio of 4 on](yt-covering-grids-misplace-cells.md)
 - [A failed export to HDF5 crashed the Python program that had called it](failed-export-crashes-its-caller.md)
@@ -412,6 +413,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Recovery, backups and the catalog
 
+- [The manual's backup failed before the first version was persisted](backup-fails-before-the-first-version.md)
 - [A second recovery denied a commit that the first had named as lost](repeated-recovery-denies-a-lost-commit.md)
 - [`outcome` denied the commits that the archive had not heard of](outcome-is-wrong-after-a-lost-backlog.md)
 - [`outcome` said "aborted" while the disks might be old](outcome-says-aborted-on-doubted-disks.md)

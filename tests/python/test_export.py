@@ -206,3 +206,13 @@ def test_attributes_that_a_format_cannot_hold(run: cairn.Run, tmp_path: Path, en
     assert attributes["%"] == "unnamed" and np.isnan(float(attributes["cairn_time"]))
     if ending == "zarr":
         json.loads((path / ".zattrs").read_text(), parse_constant=pytest.fail)
+
+
+def test_attributes_with_the_exports_own_names(run: cairn.Run, tmp_path: Path, ending: str) -> None:
+    theirs = {"cairn_step": "first", "cairn_time": "noon", "cairn_note": "plain"}
+    with run.begin(1, step=7, attributes=theirs) as tx:
+        tx.put("x", b"x")
+    cairn.export(run.open(1), path := tmp_path / f"out.{ending}")
+    attributes = dict(opened(path).attrs)
+    assert attributes["cairn_step"] == 7 and "cairn_time" not in attributes
+    assert [attributes[f"cairn{name}"] for name in ("%5Fstep", "%5Ftime", "_note")] == list(theirs.values())

@@ -91,6 +91,12 @@ def test_a_move(cluster: Cluster, archive: Path, copy: Path) -> None:
     wait_for("the first pass's leftovers to go", lambda: not any(pack.exists() for pack in first))
 
 
+def test_a_backup_before_the_first_version(start: Start, archive: Path, copy: Path) -> None:
+    cluster = start("--nodes", len(NODES), "--capacity", "256MiB", "--archive", archive)
+    cluster.down()
+    back_up(cluster, archive, copy, first="set -e")
+
+
 def test_a_copy_that_was_cut_short_is_completed(cluster: Cluster, archive: Path, copy: Path) -> None:
     cluster.run("mark", "r", 1, "pinned")
     put_cold(cluster, "r", 2, KiB)

@@ -245,7 +245,8 @@ def _write_links_and_folders(output: _Output, version: Version, prefix: str) -> 
 def _attributes(version: Version) -> dict[str, Any]:
     info = version.info
     own = {"run": _text(version._origin.run), "version": info.version, "step": info.step, "time": info.time}
-    return ({_text(name) or "%": _text(value) for name, value in info.attributes.items()}
+    escaped = {"": "%"} | {f"cairn_{name}": f"cairn%5F{name}" for name in own}
+    return ({escaped.get(name) or _text(name): _text(value) for name, value in info.attributes.items()}
             | {f"cairn_{name}": value for name, value in own.items() if value is not None})
 
 
