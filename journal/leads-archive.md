@@ -56,3 +56,7 @@ These were written about 0.5.0. "Read" means that today's code or journal was re
 | That fix has no test of its own | Read | True, and it stays so. A test would have to change the object within one of the writer's looks, and could fail by chance. Only a proxy that holds one write back would do |
 | `verify` of everything stops at a silent node | Ran | [Fixed](bugs/verify-of-all-stops-at-a-silent-node.md) |
 | `rm --all` asks without bound | Read | None: it asks about each job once, and a round follows only if a job has come and ended since the last. One that runs is a refusal, and Slurm's first silence ends the questions |
+| `recover --older-archive` ends before all losses show | A tester ran it | Open, with no script. Each is judged by its second drain, which may take hours, and is not shown as persisted meanwhile |
+| `status` is healthy while the log takes no entry, if nothing drains | A tester ran it | Open, with no script. No fix was tried: it changes what `healthy` means |
+| A move leaves `copies/` of pruned versions | A tester ran it | Open, with no script. It costs a record's bytes each |
+| The backup's last `rsync` fails if the archive has no `data/` yet | A tester ran it | True, and not changed. Such an archive has no version |

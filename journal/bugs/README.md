@@ -421,6 +421,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [An archive of 0.5.0 never got the new reserve](upgraded-archive-keeps-a-one-file-reserve.md)
 - [One unreadable part of the reserve stopped all drains](one-bad-reserve-part-stops-all-persisting.md)
 - [Doubted disks serve a deleted run's bytes](doubted-disks-serve-a-deleted-runs-bytes.md)
+- [`stage` fetches what cannot fit many times](stage-refetches-what-cannot-fit.md)
 - [A backup on a full file system could not be taken](older-archive-in-a-full-archive.md)
 - [`recover --older-archive` never ended while one pack answered 500](failing-pack-stops-the-older-archive.md)
 - [`recover` exited 0 and left nodes with new disks waiting](recover-leaves-added-nodes-waiting.md)
