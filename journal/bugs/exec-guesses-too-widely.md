@@ -15,8 +15,8 @@ A tester (a model) found these by reading the fixes. Each script passed on the c
 
 - **Showed** in a program that tries `chk.1`, `chk.2` and so on until the rename succeeds. After a restart, step 3 went to `chk.1`.
 - **Cause:** a target with only older stubs was emptied, whatever the rename was for.
-- **Fix:** it gives way only to a checkpoint that is saved already, and to a name with another number only if the source is an older one too, as in a rotation.
-- **Wrong guess:** that "the source is saved already" would do. A program can seek a free number for its backup too.
+- **Fix:** it does not give way if its name has a number that the source lacks, unless the source is an older checkpoint too, as in a rotation.
+- **Wrong guess:** that only a source which is saved already should pass. A program can seek a free number for its backup too. And a tester (a model) showed ENOTEMPTY in every restart of one that renames `chk.tmp` to `chk.a` and `chk.b` in turn (`takes_two_folders_in_turn`).
 - **Test:** `test_a_kept_folder_is_in_a_renames_way`.
 - **Limit:** a version cannot tell what was deleted after its commit. So a program that deletes `chk.1` last and then renames `chk` to it gets ENOTEMPTY, as after a kill at that moment without Cairn. One that tries `chk.old` and then `chk.older` replaces the first name, whose version keeps the bytes.
 
@@ -24,7 +24,6 @@ A tester (a model) found these by reading the fixes. Each script passed on the c
 
 - **Showed** as a stopped job, when a rank that starts a thread for each checkpoint had nothing to write.
 - **Cause:** the wait for a thread's sign had no end.
-- **Fix:** a rank owes that sign only while the thread that gave its last, or a younger one of the program's, lives. It looks in `/proc` when a sign is pending. Cairn's own threads now have a name, and do not count.
-- **Rejected:** a limit of time, after which a slow thread's checkpoint would be split in silence, as before. Also committing when another rank begins the next checkpoint: the idle rank may begin that first, and two steps would mix.
-- **Test:** `test_a_meeting_waits_for_no_thread_that_is_not_there`.
-- **Open:** a thread that lives on looks the same whether it is idle or slow (`exec-stops-when-a-pools-rank-writes-nothing`). Up to the meeting, that script makes the calls of `test_a_meeting_waits_for_the_threads_that_write`, which must wait. Undoing the wait would turn a stop with a message into a silent half.
+- **Built and undone:** a rank owed that sign only while its last signer, or a younger thread of the program's, showed in `/proc`. The script passed. But a tester (a model) started one rank's thread a step later than the other's, and got two fit halves with no message.
+- **Rejected:** a limit of time, which would split a slow thread's checkpoint likewise. Also committing when another rank begins the next checkpoint: the idle rank may begin that first, and two steps would mix.
+- **Open** (`exec-stops-when-a-threads-rank-writes-nothing`): at the meeting, a rank that will write nothing has done what one has that starts late. Undoing the wait would turn a stop with a message into a silent half.

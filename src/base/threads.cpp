@@ -36,7 +36,6 @@ std::jthread start_thread(std::function<void(std::stop_token)> work) {
     constexpr std::size_t usual_stack_bytes = 8 * MiB;
     if (!address_space_has(usual_stack_bytes)) throw std::system_error(ENOMEM, std::generic_category());
     return std::jthread([work = std::move(work)](std::stop_token stop) {
-      pthread_setname_np(pthread_self(), "cairn-work");  // `cairn exec` tells its own threads by that.
       const FloatingPointModes plain;
       move_to_thread_cpus();
       work(std::move(stop));

@@ -186,10 +186,12 @@ def test_a_kept_folder_is_in_a_renames_way(site: Site, which: str, last: str) ->
     assert "'chk.1': 1, 'chk.2': 2" in outputs[-1] and last in outputs[-1]
 
 
-def test_a_backup_that_was_deleted_is_in_no_renames_way(site: Site) -> None:
+@pytest.mark.parametrize(("case", "name"), [
+    ("deletes_its_backup_last", "chk/in/state"), ("takes_two_folders_in_turn", "chk.b/state")])
+def test_a_backup_that_was_deleted_is_in_no_renames_way(site: Site, case: str, name: str) -> None:
     for _ in 1, 2, 3:
-        site.exec(1, FLAGS, *CASES, "deletes_its_backup_last")
-    assert site.files(3) == {"chk/in/state": b"3"}
+        site.exec(1, FLAGS, *CASES, case)
+    assert site.files(3) == {name: b"3"}
 
 
 @pytest.mark.parametrize(("name", "flags"), [("gold.rst", []), ("state.rst", ["--restart", "resume"])])
@@ -215,17 +217,6 @@ def test_a_new_number_of_ranks_proves_the_end_again(site: Site) -> None:
 def test_a_meeting_waits_for_the_threads_that_write(site: Site) -> None:
     site.exec(2, ["--match", "chk*", "--end", "chk*"], *CASES, "writes_in_threads")
     assert site.saved() == [1, 2] and sorted(site.files(2)) == ["chk.2.0", "chk.2.1"]
-
-
-def test_a_meeting_waits_for_no_thread_that_is_not_there(site: Site) -> None:
-    def meanwhile() -> None:
-        wait_for("the third version", lambda: len(site.fit()) == 3)
-        (site.folder / "enough").touch()
-
-    site.meanwhile = meanwhile
-    site.exec(2, ["--match", "chk*", "--end", "chk*"], *CASES, "starts_a_thread_for_each_file")
-    assert [sorted(site.files(version)) for version in site.fit()] == [
-        ["chk.1.0", "chk.1.1"], ["chk.2.0", "chk.2.1"], ["chk.3.0"]]
 
 
 def test_a_side_file_keeps_no_later_folder(site: Site) -> None:

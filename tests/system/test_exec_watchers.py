@@ -176,11 +176,24 @@ def test_a_version_stays_fit_if_the_program_keeps_it(site: Site, case: str, fit:
 
 
 @pytest.mark.parametrize(("names", "fit"), [
-    ("chk.cells chk.head chk.tmp", [1]), ("chk.cells", [1]), ("chk.tmp", [1, 2])])
+    ("chk.2 chk.lock chk.end", [1]), ("chk.end", [1]), ("chk.lock", [1, 2])])
 def test_making_room_leaves_the_restart_point_whole(site: Site, names: str, fit: list[int]) -> None:
     hold_until_saved(site)
-    site.exec(1, FLAGS, *CASES, "makes_room_and_dies", *names.split(), succeeds=False)
+    site.exec(1, ["--match", "chk*", "--end", "chk.end"], *CASES, "makes_room_and_dies", *names.split(),
+              succeeds=False)
     assert site.saved() == site.fit() == fit
+
+
+def test_a_barrier_confirms_no_checkpoint_that_gave_way_to_an_older_one(site: Site) -> None:
+    hold_until_saved(site, 2)
+    site.exec(1, FLAGS, *CASES, "withdraws_its_second", succeeds=False)
+    assert (site.saved(), site.fit()) == ([1, 2], [1])
+
+
+def test_a_file_with_the_signs_number_is_late(site: Site) -> None:
+    hold_until_saved(site)
+    site.exec(1, ["--match", "chk*", "--end", "chk*.end"], *CASES, "indexes_late")
+    assert site.fit() == [2] and len(site.files(2)) == 3
 
 
 def test_a_run_starts_afresh_if_its_first_checkpoint_was_never_whole(site: Site) -> None:

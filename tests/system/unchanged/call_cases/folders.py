@@ -6,7 +6,6 @@ import os
 import shutil
 import signal
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
@@ -191,6 +190,16 @@ def deletes_its_backup_last() -> None:
 
 
 @case
+def takes_two_folders_in_turn() -> None:
+    step = max([int(file.read_text()) for file in Path().glob("chk.?/state")], default=0) + 1
+    os.mkdir("chk.tmp")
+    Path("chk.tmp/state").write_text(str(step))
+    os.rename("chk.tmp", f"chk.{'ab'[step % 2]}")
+    end()
+    shutil.rmtree(f"chk.{'ba'[step % 2]}", ignore_errors=True)
+
+
+@case
 def seeks_a_free_name() -> None:
     """For the new checkpoint, or for the one before."""
     def rename(source: str) -> None:
@@ -265,25 +274,3 @@ def writes_in_threads() -> None:
             if WORLD.rank in ranks:
                 pool.submit(Path(f"chk.{step}.{WORLD.rank}").write_text, "part").result()
             WORLD.Barrier()
-
-
-@case
-def starts_a_thread_for_each_file() -> None:
-    """Rank 1's thread is slow in the second checkpoint, and it has none in the third."""
-    def write(step: int, may_begin: threading.Event) -> None:
-        may_begin.wait()
-        Path(f"chk.{step}.{WORLD.rank}").write_text("part")
-
-    for step in 1, 2, 3:
-        writer = threading.Thread(target=write, args=[step, may_begin := threading.Event()])
-        is_idle = (step, WORLD.rank) == (3, 1)
-        if not is_idle:
-            writer.start()
-        for turn in [0, 1] if step == 2 else [WORLD.rank]:
-            if turn == WORLD.rank and not is_idle:
-                may_begin.set()
-                writer.join()
-            WORLD.Barrier()
-    while not WORLD.bcast(os.path.exists("enough")):
-        time.sleep(0.01)
-        WORLD.Barrier()

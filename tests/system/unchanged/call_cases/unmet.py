@@ -160,14 +160,33 @@ def withdraws() -> None:
 
 @case
 def makes_room_and_dies() -> None:
-    for name in "chk.cells", "chk.head", "chk.tmp":
+    for name in "chk.2", "chk.lock", "chk.end":
         Path(name).write_text("whole")
-    sign()
     compute("saved")
     for name in sys.argv[2:]:
         os.remove(name)
     WORLD.Barrier()
     os.kill(os.getpid(), signal.SIGKILL)
+
+
+@case
+def withdraws_its_second() -> None:
+    save("chk.1")
+    Path("chk.2").write_text("bad")
+    sign()
+    compute("saved")
+    os.remove("chk.2")
+    WORLD.Barrier()
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@case
+def indexes_late() -> None:
+    Path("chk.1.cells").write_text("early")
+    WORLD.Barrier()
+    Path("chk.1.end").touch()
+    compute("saved")
+    Path("chk.1.index").write_text("late")
 
 
 @case
