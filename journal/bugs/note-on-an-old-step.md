@@ -3,6 +3,7 @@
 - **Found by** a tester (a model): `note-on-an-old-step-becomes-the-restart-point`.
 - **How it showed.** `put next note=FILE --base step:100`, by a job that had read nothing, made that state the restart point. A rule then pruned steps 200 and 300.
 - **Cause.** A save with no step was excused if it had any base. The reason, that it only adds to the run's state, holds only for a base that has that state.
-- **Fix.** The base must have the line's last step, or be a later note on the line.
-- **Test.** `Lines.ANoteOnAnOlderStepDoesNotGoBack`.
+- **Fix.** If the restart point has the line's last step, itself or through its bases, the base must have it too.
+- **The first fix** took an abandoned try of that step for it, and refused puts on a mesh in a run that had given up steps. A tester (a model) found both.
+- **Tests.** From `Lines.ANoteOnAnAbandonedTryOfTheLastStepDoesNotGoBack` to `Lines.ANoteOnAnOlderStepDoesNotGoBack`.
 - **Left.** A job that has had the restart point may still name any base, as a differential checkpoint does. In a run without steps, this is [a fresh start](fresh-start-without-steps-prunes-the-run.md).

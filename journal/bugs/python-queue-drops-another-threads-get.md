@@ -8,8 +8,9 @@
 ## A second case: a thread that gave up dropped the others' gets
 
 - **Found by** a reading of that fix, and then run.
-- **How it showed.** One thread left its `with` by an exception, or began a new list after a failed wait. Another's block then ended with no error, and its arrays were never filled. So it did after another thread's failed wait.
+- **How it showed.** One thread left its `with` by an exception, or after a failed wait. Another's block then ended with no error, and its arrays were never filled.
 - **Cause.** The list was shared, and so were the right to drop it and the mark that its failure had been told.
-- **Fix.** A thread drops only its own gets, and a failure counts as told only to the thread that waited.
-- **Rejected, untried.** A list for each thread, as a pool may queue for one that waits. Leaving the others' gets in every wait: that pool could then never start a new list after a missing key. So the thread that gave up passes over them.
-- **Tests.** `test_a_thread_that_gives_up_leaves_the_gets_of_others` and `test_another_threads_failed_wait_does_not_end_a_block_in_silence`. The pool's test beside them passed before too.
+- **Fix.** While several blocks are open, a failed wait does not end the list, and a block's end drops only its own thread's gets.
+- **Tried and undone.** Letting each thread give up for itself, in a block or not. A tester (a model) queued in one thread and waited in another, as `asyncio.to_thread` does. A get then started no new list, and the next wait returned the old arrays first.
+  Outside a block, threads that work for one another look the same as those that do not. So there the list stays shared, and a get after a failed wait starts it anew for all, as `wait` says.
+- **Tests.** `test_a_block_that_fails_leaves_the_gets_of_others`, `test_a_get_starts_a_new_list_whichever_thread_has_waited`.

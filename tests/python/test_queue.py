@@ -74,50 +74,42 @@ def leave_by_an_exception(queue: cairn.GetQueue) -> None:
         raise ZeroDivisionError
 
 
-def leave_after_a_failed_wait(queue: cairn.GetQueue) -> None:
-    with queue, pytest.raises(cairn.NotFound):
+def leave_by_a_failed_wait(queue: cairn.GetQueue) -> None:
+    with pytest.raises(cairn.NotFound), queue:
         queue.get("absent")
-        queue.wait()
 
 
-def start_anew_after_a_failed_wait(queue: cairn.GetQueue) -> None:
-    queue.get("absent")
-    with pytest.raises(cairn.NotFound):
-        queue.wait()
-    queue.get("b")
-    got, = queue.wait()
-    assert_same(got, noise(4))
+def leave_after_a_second_list(queue: cairn.GetQueue) -> None:
+    with pytest.raises(ZeroDivisionError), queue:
+        queue.get("absent")
+        pytest.raises(cairn.NotFound, queue.wait)
+        queue.get("b")
+        raise ZeroDivisionError
 
 
-GIVING_UP = [leave_by_an_exception, leave_after_a_failed_wait, start_anew_after_a_failed_wait]
-
-
-@pytest.mark.parametrize("give_up", GIVING_UP)
-def test_a_thread_that_gives_up_leaves_the_gets_of_others(run: cairn.Run,
-                                                          give_up: Callable[[cairn.GetQueue], None]) -> None:
+@pytest.mark.parametrize("leave", [leave_by_an_exception, leave_by_a_failed_wait, leave_after_a_second_list])
+def test_a_block_that_fails_leaves_the_gets_of_others(run: cairn.Run,
+                                                      leave: Callable[[cairn.GetQueue], None]) -> None:
     own, helpers = np.zeros(3), np.zeros(4)
     with ThreadPoolExecutor(1) as helper, ThreadPoolExecutor(1) as other:
         with save(run, a=noise(3), b=noise(4)).queue() as queue:
             queue.get("a", own)
             helper.submit(queue.get, "b", helpers).result()
-            other.submit(give_up, queue).result()
+            other.submit(leave, queue).result()
     assert_same(own, noise(3))
     assert_same(helpers, noise(4))
 
 
-def test_another_threads_failed_wait_does_not_end_a_block_in_silence(run: cairn.Run) -> None:
-    queue = save(run, a=noise(3)).queue()
-    with ThreadPoolExecutor(1) as other, pytest.raises(cairn.NotFound), queue:
-        queue.get("absent")
-        assert isinstance(other.submit(queue.wait).exception(), cairn.NotFound)
+@pytest.mark.parametrize("helped", ["get", "wait"])
+def test_a_get_starts_a_new_list_whichever_thread_has_waited(run: cairn.Run, helped: str) -> None:
+    def call(name: str, *keys: str) -> Any:
+        with ThreadPoolExecutor(1) as helper:
+            method = getattr(queue, name)
+            return helper.submit(method, *keys).result() if name == helped else method(*keys)
 
-
-def test_a_pool_starts_a_new_list_for_the_thread_that_waits(run: cairn.Run) -> None:
-    queue = save(run, a=noise(3)).queue()
-    with ThreadPoolExecutor(1) as pool:
-        pool.submit(queue.get, "absent").result()
-        with pytest.raises(cairn.NotFound):
-            queue.wait()
-        pool.submit(queue.get, "a").result()
-    got, = queue.wait()
+    with save(run, a=noise(3)).queue() as queue:
+        call("get", "absent")
+        pytest.raises(cairn.NotFound, call, "wait")
+        call("get", "a")
+        got, = call("wait")
     assert_same(got, noise(3))

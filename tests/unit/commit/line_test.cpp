@@ -22,6 +22,7 @@ struct Saving {
   bool judged = true;  ///< It has its ID from the store.
   std::optional<VersionId> base;
   Intent intent;
+  std::string origin;
 };
 
 /// Job "first" has saved steps 60, 80 and 100 as versions 1 to 3.
@@ -39,6 +40,7 @@ class Lines : public testing::Test, public Rig {
     writer.take_over = true;
     writer.source = how.source;
     writer.intent = how.intent;
+    writer.origin = how.origin;
     writer.writing->options = {.step = step, .base = how.base, .history = how.history, .allow_empty = true};
     if (step && how.judged) writer.next_step = {*step};
     report(0, writer);
@@ -261,15 +263,44 @@ TEST_F(Lines, OnlyARestoreIntoItsFolderAnswersARewind) {
 
 TEST_F(Lines, ARewindAbandonsARestoreIntoAnyFolder) {
   const Saving elsewhere{.judged = false, .intent = {.folder = 2}};
-  restore(3, "second", 1);
   restore(1, "second", 3);
+  restore(3, "second", 1);
   rewind(4, 2, "colleague");
   EXPECT_THAT(refusal(5, 140, elsewhere), HasSubstr("state is older"));
   restore(4, "second", 1);
   save(5, 140, elsewhere);
   // A version that was abandoned already can only have been looked at.
   restore(3, "third", 1);
-  save(6, 160, {.job = "third", .judged = false});
+  save(6, 150, elsewhere);
+  save(7, 160, {.job = "third", .judged = false});
+}
+
+TEST_F(Lines, AnAbandonedRestoreThatWasAnsweredRefusesNothing) {
+  const std::string batch = "PBS_JOBID=1";
+  for (const char* job : {"restores", "gets", "notes"}) restore(3, job, 1);
+  ask(query::Started{"run", {.job = "script", .origin = batch, .version = 3}, true});
+  save(4, 70, {.job = "branches", .history = History::branch, .source = Source{1}, .origin = batch});
+  restore(4, "restores", 2);
+  get(4, "gets");
+  save(5, std::nullopt, {.job = "notes", .base = 4});
+  save(6, 80, {.job = "restores", .judged = false});
+  save(7, 90, {.job = "gets", .judged = false});
+  save(8, 100, {.job = "saves", .judged = false, .origin = batch});
+}
+
+TEST_F(Lines, ANoteOnAnAbandonedTryOfTheLastStepDoesNotGoBack) {
+  rewind(4, 2);
+  restore(4);
+  save(5, 100);
+  EXPECT_THAT(refusal(6, std::nullopt, {.job = "note", .base = 3}), HasSubstr("neither saved nor read"));
+  save(6, std::nullopt, {.job = "note", .base = 5});
+  EXPECT_THAT(refusal(7, std::nullopt, {.job = "other", .base = 1}), HasSubstr("neither saved nor read"));
+}
+
+TEST_F(Lines, ARunThatHasGivenUpStepsTakesPutsOnAnyBase) {
+  save(4, std::nullopt, {.job = "first"});
+  save(5, std::nullopt, {.job = "one", .base = 1});
+  save(6, std::nullopt, {.job = "another", .base = 1});
 }
 
 TEST_F(Lines, ANoteOnAnOlderStepDoesNotGoBack) {
