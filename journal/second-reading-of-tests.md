@@ -132,3 +132,30 @@ Each of these then passed ten runs on a loaded machine, without sanitizers.
 | `test_rm_of_batch_jobs.py` | Every `rm` is tried again on exit 6 only, which a stall of 10 s in `squeue` gives |
 | `test_nor_does_one_among_many_that_stay` | The suspicion was wrong: `prune` returns only after it has pruned, so no wait was added. But `evict` passes over a node that counts as down, whose copy could be drained again. The test now evicts until no node has a file of the version |
 | `test_nodes_that_restart_in_turn_...` | Unchanged. A kill keeps staged copies, so the suspicion was wrong for it, [though right for a lost disk](bugs/stage-is-full-beside-new-disks.md). But it passed 6 runs of 6 with the old bug put back, as its restarts seem to fall in the first pass. `test_nor_do_nodes_that_go_between_its_passes` pauses `stage` for each, and failed 8 runs of 9 with that bug |
+
+## The changes since 83949c72
+
+Another reader (a model), who wrote none of them, judged these.
+
+| Test | Verdict |
+|---|---|
+| `Oracle::check_quota` | Stricter than the loosened check. It leaves out an unreadable version without bound, as the product does, though the manual names a bound. The simulator's archive loses nothing, so that does not matter there. Read, not run |
+| The simulator's limit of silence | As strict, and stricter from 128 nodes on |
+| `test_the_timeout_of_a_save_covers_its_base` | As strict: the base still takes 30 s, the limit is still 20 s, and one save must exit 6. It cannot tell which step used up the timeout |
+| `test_rm_of_batch_jobs.py` | As strict for wrong deletions, as any verdict but exit 6 counts at once. It would miss an `rm` that gives up only now and then |
+| `test_nor_does_one_among_many_that_stay` | As strict. Only its set-up changed |
+| `bad_links.py`, `moves_by_child`, `test_recovery_notes.py` | Stricter |
+| The split of `test_lost_packs.py` | All 49 functions and classes have the same syntax trees |
+| `needs_no_stall` | A fault that always shows still fails. One that shows now and then is tried three times if its job took 2 s, so that is weaker. The watchers' 2 s leave no better way |
+| `after_two_checkpoints` | The same demands. Only the first checkpoint's sign changed |
+| `test_commands_take_a_step`, `ABaseThatOnlySparesBytesIsNoParent` | The rules changed on purpose. Each demands the new refusal, and then its old result |
+| Four deleted scripts of known bugs, and two that were narrowed | All six pass in their old form |
+| Eight scripts of `exec` that can now say "cannot judge" | Each still shows its bug |
+| For `borrowed-commit-outlives-memory`: `test_a_commit_whose_handles_are_gone_reads_no_more` | Stricter, as nothing may commit |
+| For `revoked-job-keeps-its-run`: the tests of a revoked and an expired job | They catch a hold that never ends, but are looser in time: 180 s for the abort and 60 s for the run, where the script has 45 s for both. Only the expired job keeps trying before the abort. Not tightened, as a stall could then fail them |
+
+To look for failures by chance, the new system tests ran while one node after another was paused for 1.5 to 5 s, three to five times each. Most new cases of `exec` also ran with a rank that slept 3 s before its writes and barriers.
+The builds had no sanitizers. Tests that only moved, and those of `exec` whose bodies did not change, were not paused.
+
+That found one weakness. `cairn recover` exits 6 on purpose if the node that does the work is silent for 2 s, and says to run it again. That failed `test_so_may_one_that_the_archive_had_not_heard_of` in 3 runs of 5, and could fail any test that recovers.
+`Cluster.run` now runs it again, for that message only, and only where the test demands exit 0. Four tries were too few in 1 run of 24, so it tries for 180 s. No second reader has seen this edit.

@@ -20,6 +20,7 @@ BIN = Path(os.environ.get("CAIRN_BUILD", ROOT / "build")).resolve() / "bin"
 NO_SLURM = f"{ROOT}/tools/faults/no-slurm:"
 PATIENCE_S = 180.0  # Enough for two busy cores under a sanitizer.
 CRASH = re.compile(r"(ERROR|WARNING|FATAL): \w+Sanitizer|runtime error:|broken invariant|terminate called")
+INTERRUPTED = re.compile(r"the recovery has not finished, and it is safe to run it again: \S+ silent for 2s")
 
 
 def wait_for(what: str, condition: Callable[[], T], limit_s: float = PATIENCE_S, period_s: float = 0.1) -> T:
@@ -100,6 +101,9 @@ class Command:
         """Waits for the end, and demands that exit code unless it is None."""
         self.out, err = self.process.communicate(timeout=limit_s)
         self.err = err.decode(errors="replace")
+        return self.demand(code)
+
+    def demand(self, code: int | None) -> "Command":
         if code not in (None, self.code) or CRASH.search(self.err):
             raise AssertionError(f"{' '.join(self.argv)[:500]} exited {self.code}, not {code}:\n"
                                  f"{self.err}{self.out[-4000:].decode(errors='replace')}")
@@ -132,6 +136,13 @@ class Cluster:
         return command
 
     def run(self, *args: object, code: int | None = 0, program: str = "cairn") -> Command:
+        """A recovery ends with exit 6 if its node stands still for 2 s, as one on a busy machine may.
+        Then, and only then, a test that demands success runs it again, as the manual says."""
+        end = time.monotonic() + PATIENCE_S
+        while code == 0 and args[:1] == ("recover",) and time.monotonic() < end:
+            done = self.spawn(*args, program=program).finish(None)
+            if done.code != 6 or not INTERRUPTED.search(done.err):
+                return done.demand(code)
         return self.spawn(*args, program=program).finish(code)
 
     def json(self, *args: object) -> Any:
