@@ -6,3 +6,5 @@
 - **Fix:** a job first removes a file in the other's private folder. Each look at the stubs that could mark or save a version then checks that this file is still there, and otherwise stops the job.
 - **Rejected:** fencing every mark. A late rank of the old job still knows that its version is half.
 - **Test:** `test_stubs_that_the_next_job_removes_leave_their_version_fit` in test_exec_watchers.py.
+- **Two regressions, mended:** a tester (a model) found that another user's file stopped the next job, and that deleting all empty files stopped a running one. The removal may now fail, and the file has bytes: `test_a_dead_jobs_tenancy_that_cannot_be_removed_stops_no_job` in test_exec_rules.py.
+- **Limit:** so a take-over by another user in the same folder gives no such notice.

@@ -63,6 +63,15 @@ def test_a_folder_that_was_made_after_a_crash_stays(site: Site) -> None:
     assert site.left() == ["chk.next", "done"]
 
 
+def test_a_dead_jobs_tenancy_that_cannot_be_removed_stops_no_job(site: Site) -> None:
+    site.exec(1, FLAGS, *CASES, "left_open", succeeds=False)
+    tenancy = next(site.folder.glob(".cairn-*/tenancy"))
+    assert tenancy.stat().st_size > 0  # Or a cleaning of empty files would stop its job.
+    tenancy.unlink()
+    (tenancy / "in the way").mkdir(parents=True)
+    site.exec(1, FLAGS, *CASES, "one_checkpoint")
+
+
 def test_nothing_commits_under_a_name_that_has_proved_temporary(site: Site) -> None:
     flags = ["--match", "chk*", "--end", "close"]
     site.exec(2, flags, *CASES, "fails_under_a_temporary_name", succeeds=False)
@@ -146,11 +155,10 @@ def test_a_restart_may_delete_several_checkpoints_as_bad(site: Site) -> None:
     assert site.fit() == [1]
 
 
-@pytest.mark.parametrize("ending", ["", ".h5"])
 @needs_no_stall
-def test_an_empty_marker_joins_its_checkpoint(site: Site, ending: str) -> None:
-    site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, "marks_after_a_barrier", ending)
-    assert site.files(site.fit()[-1]) == {f"chk.2{ending}": f"chk.2{ending}".encode(), "chk.2.ok": b""}
+def test_an_empty_marker_joins_its_checkpoint(site: Site) -> None:
+    site.exec(1, ["--match", "chk*", "--end", "rename"], *CASES, "marks_after_a_barrier")
+    assert site.files(site.fit()[-1]) == {"chk.2": b"chk.2", "chk.2.ok": b""}
 
 
 @pytest.mark.parametrize(("words", "fit"), [

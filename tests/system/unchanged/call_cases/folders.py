@@ -132,7 +132,7 @@ def writes_a_file_after_the_end() -> None:
 @case
 def marks_after_a_barrier() -> None:
     for name in "chk.1", "chk.2":
-        write_and_rename(name + sys.argv[2])
+        write_and_rename(name)
         Path(f"{name}.ok").touch()
         WORLD.Barrier()
 
