@@ -83,6 +83,15 @@ def test_a_mark_does_not_reach_a_branch_through_the_base_that_it_left(shared: Cl
     assert [(one["unfit"], one["base"]) for one in shared.json("ls", run)[3:]] == [(False, None), (False, 4)]
 
 
+def test_a_note_has_the_step_of_its_pruned_base(shared: Cluster, run: str, tmp_path: Path) -> None:
+    BatchJob(shared, run, tmp_path, 101).save(100, 200)
+    shared.run("put", run, "next", "--base", "restart")
+    shared.run("persist", run, 3)
+    shared.run("rm", run, 2, "--yes")
+    assert "second history" in shared.run("put", run, "next", "--base", 1, code=REFUSED).err
+    shared.run("put", run, "next", "--base", "restart")
+
+
 def test_an_unfit_fresh_start_leaves_no_restart_point(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
     BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "branch"))

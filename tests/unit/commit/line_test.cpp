@@ -297,6 +297,15 @@ TEST_F(Lines, ANoteOnAnAbandonedTryOfTheLastStepDoesNotGoBack) {
   EXPECT_THAT(refusal(7, std::nullopt, {.job = "other", .base = 1}), HasSubstr("neither saved nor read"));
 }
 
+TEST_F(Lines, OnlyARestoreFromBeforeARewindStandsForItsCopy) {
+  get(2);
+  restore(2, "third", 2);
+  for (const char* job : {"second", "third"}) restore(3, job, 1);
+  rewind(4, 2, "colleague");
+  EXPECT_THAT(refusal(5, 140, {.judged = false}), HasSubstr("state is older"));
+  save(5, 140, {.job = "third"});
+}
+
 TEST_F(Lines, ARunThatHasGivenUpStepsTakesPutsOnAnyBase) {
   save(4, std::nullopt, {.job = "first"});
   save(5, std::nullopt, {.job = "one", .base = 1});
