@@ -155,7 +155,21 @@ Another reader (a model), who wrote none of them, judged these.
 | For `revoked-job-keeps-its-run`: the tests of a revoked and an expired job | They catch a hold that never ends, but are looser in time: 180 s for the abort and 60 s for the run, where the script has 45 s for both. Only the expired job keeps trying before the abort. Not tightened, as a stall could then fail them |
 
 To look for failures by chance, the new system tests ran while one node after another was paused for 1.5 to 5 s, three to five times each. Most new cases of `exec` also ran with a rank that slept 3 s before its writes and barriers.
-The builds had no sanitizers. Tests that only moved, and those of `exec` whose bodies did not change, were not paused.
+The builds had no sanitizers. Tests of `exec` whose bodies did not change were not paused.
 
 That found one weakness. `cairn recover` exits 6 on purpose if the node that does the work is silent for 2 s, and says to run it again. That failed `test_so_may_one_that_the_archive_had_not_heard_of` in 3 runs of 5, and could fail any test that recovers.
 `Cluster.run` now runs it again, for that message only, and only where the test demands exit 0. Four tries were too few in 1 run of 24, so it tries for 180 s. No second reader has seen this edit.
+
+Later commits, up to ddbc4ccd:
+
+| Test | Verdict |
+|---|---|
+| `test_another_threads_failed_wait_does_not_end_a_block_in_silence` | Weaker: it went when its fix was narrowed, and its case fails again. If a thread outside any block meets a failed wait, the only open block ends with no error and unfilled arrays. That was shown on the class alone, with a read that fails |
+| `test_a_meeting_waits_for_no_thread_that_is_not_there`, and the marker of an `.h5` file | They went with their fixes. The README lists both bugs again, and the first has its old script back |
+| `test_making_room_leaves_the_restart_point_whole` | Narrower, as it now ends with a marker. The other case is open, as `exec-saves-the-rest-after-a-watchers-commit` |
+| `ARewindAbandonsARestoreIntoAnyFolder` | Narrower with its rule: the abandoned restore must now be the job's last |
+
+The 40 cases that moved to `test_eviction_looks.py`, `test_draining_again.py` and `test_archive_files.py` then ran once each with paused nodes, and two failed. Both were left as they are, as the fault is the product's, so they can fail by chance.
+
+- `test_a_far_heir_is_looked_at_before_its_pruned_base_is_evicted`: its large put was aborted with "full of its own shards", the words of the open `short-pause-aborts-a-version-that-fits`.
+- `test_looks_at_a_slow_archive_run_side_by_side`: its put of 100 MiB was aborted as one that "can never fit", though it fits with no pause. The cause was not traced.
