@@ -18,7 +18,7 @@ A tester (a model) found these by reading the fixes. Each script passed on the c
 - **Fix:** it does not give way if its name has a number that the source lacks, unless the source is an older checkpoint too, as in a rotation.
 - **Wrong guess:** that only a source which is saved already should pass. A program can seek a free number for its backup too. And a tester (a model) showed ENOTEMPTY in every restart of one that renames `chk.tmp` to `chk.a` and `chk.b` in turn (`takes_two_folders_in_turn`).
 - **Test:** `test_a_kept_folder_is_in_a_renames_way`.
-- **Limit:** a version cannot tell what was deleted after its commit. So a program that deletes `chk.1` last and then renames `chk` to it gets ENOTEMPTY, as after a kill at that moment without Cairn. One that tries `chk.old` and then `chk.older` replaces the first name, whose version keeps the bytes.
+- **Limit:** a version cannot tell what was deleted after its commit. So a program that deletes `chk.1` last and then renames `chk` to it gets ENOTEMPTY, as after a kill at that moment without Cairn (`exec-older-numbered-folder-blocks-a-rename`). The fix stays, as the bug before it was silent. One that tries `chk.old` and then `chk.older` replaces the first name, whose version keeps the bytes.
 
 ## A meeting waited for ever for a thread that was not there
 

@@ -171,7 +171,7 @@ def makes_room_and_dies() -> None:
 
 @case
 def withdraws_its_second() -> None:
-    save("chk.1")
+    save("chk.odd")
     Path("chk.2").write_text("bad")
     sign()
     compute("saved")
