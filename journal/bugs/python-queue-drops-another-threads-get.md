@@ -14,3 +14,16 @@
 - **Tried and undone.** Letting each thread give up for itself, in a block or not. A tester (a model) queued in one thread and waited in another, as `asyncio.to_thread` does. A get then started no new list, and the next wait returned the old arrays first.
   Outside a block, threads that work for one another look the same as those that do not. So there the list stays shared, and a get after a failed wait starts it anew for all, as `wait` says.
 - **Tests.** `test_a_block_that_fails_leaves_the_gets_of_others`, `test_a_get_starts_a_new_list_whichever_thread_has_waited`.
+
+## A third: tasks and nested blocks
+
+- **Found by** a tester (a model) of that fix.
+- **How it showed.** An exception in one asyncio task's block dropped another task's gets in silence. And two nested blocks of one thread counted as two parties, so a get after a failed wait started no new list, which it had done before.
+- **Cause.** The fix gave gets to threads, and counted blocks.
+- **Fix.** A get belongs to the innermost block of its task or thread, and parties are counted. A `ContextVar` was weighed, but a task that is made inside a block would inherit it.
+- **Tests.** `test_a_task_that_fails_leaves_the_gets_of_another`, `test_an_inner_block_that_fails_leaves_the_outer_ones_gets`, `test_a_get_starts_a_new_list_in_an_inner_block`.
+
+## Open
+
+If a thread that is in no block has a failed wait, the one open block ends with no error and unfilled arrays (`queue-block-misses-a-failed-wait`).
+The attempt above cured that, and broke programs that hand the wait to an executor and catch its error. The queue sees the same calls in both.

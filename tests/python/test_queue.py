@@ -1,5 +1,6 @@
 """Gets that only queue."""
 
+import asyncio
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -112,4 +113,36 @@ def test_a_get_starts_a_new_list_whichever_thread_has_waited(run: cairn.Run, hel
         pytest.raises(cairn.NotFound, call, "wait")
         call("get", "a")
         got, = call("wait")
+    assert_same(got, noise(3))
+
+
+def test_a_task_that_fails_leaves_the_gets_of_another(run: cairn.Run) -> None:
+    queue, out = save(run, a=noise(3)).queue(), np.zeros(3)
+
+    async def fail() -> None:
+        leave_by_an_exception(queue)
+
+    async def read() -> None:
+        with queue:
+            queue.get("a", out)
+            await asyncio.create_task(fail())
+
+    asyncio.run(read())
+    assert_same(out, noise(3))
+
+
+def test_an_inner_block_that_fails_leaves_the_outer_ones_gets(run: cairn.Run) -> None:
+    out = np.zeros(3)
+    with save(run, a=noise(3)).queue() as queue:
+        queue.get("a", out)
+        leave_by_an_exception(queue)
+    assert_same(out, noise(3))
+
+
+def test_a_get_starts_a_new_list_in_an_inner_block(run: cairn.Run) -> None:
+    with save(run, a=noise(3)).queue() as queue, queue:
+        queue.get("absent")
+        pytest.raises(cairn.NotFound, queue.wait)
+        queue.get("a")
+        got, = queue.wait()
     assert_same(got, noise(3))

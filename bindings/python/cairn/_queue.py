@@ -1,6 +1,7 @@
 """Gets that only queue."""
 
 import os
+import sys
 import threading
 import warnings
 from collections import defaultdict
@@ -11,19 +12,26 @@ from ._device import DeviceArray
 from ._values import Name, Values
 
 
+def _caller() -> object:
+    try:
+        return sys.modules["asyncio"].current_task() or threading.current_thread()
+    except (KeyError, AttributeError, RuntimeError):  # This thread has no event loop.
+        return threading.current_thread()
+
+
 class GetQueue:
     """Gets that are all done at once by `wait`, as fast as by `get_many`. A wait does every thread's.
 
-    A `with` block waits at its end, unless an exception ends it. While several threads are in such blocks,
-    only the end of its own block drops a thread's gets.
+    A `with` block waits at its end, unless an exception ends it. While several threads or tasks are in such
+    blocks, only the end of its own block drops a get.
     """
 
     def __init__(self, read: Callable[[list[Name], list[Any]], list[Any]]):
         self._read = read
         # One for each process, since a child may be forked while another thread waits.
         self._locks: dict[int, threading.RLock] = defaultdict(threading.RLock)
-        self._blocks = 0
-        self._gets: list[tuple[threading.Thread, Name, Any]] = []
+        self._blocks: list[object] = []  # Who has entered each.
+        self._gets: list[tuple[tuple[object, int], Name, Any]] = []
         self._tried = False
 
     def get(self, key: Name, out: Values | DeviceArray | None = None) -> None:
@@ -31,13 +39,13 @@ class GetQueue:
         with self._locks[os.getpid()]:
             if self._tried:
                 self.clear()
-            self._gets.append((threading.current_thread(), key, out))
+            self._gets.append((self._block_of(_caller()), key, out))
 
     def wait(self) -> list[Any]:
         """Does the gets, and returns their arrays in order. If it fails, they stay for another wait, unless
         a get starts a new list."""
         with self._locks[os.getpid()]:
-            self._tried = self._blocks < 2  # Another block would not have heard of a failure.
+            self._tried = len(set(self._blocks)) < 2  # The others would not have heard of a failure.
             arrays = self._read([key for _, key, _ in self._gets], [out for _, _, out in self._gets])
             self.clear()
             return arrays
@@ -47,22 +55,27 @@ class GetQueue:
         with self._locks[os.getpid()]:
             self._gets, self._tried = [], False
 
+    def _block_of(self, caller: object) -> tuple[object, int]:
+        return caller, self._blocks.count(caller)
+
     def __enter__(self) -> Self:
         with self._locks[os.getpid()]:
-            self._blocks += 1
+            self._blocks.append(_caller())
         return self
 
     def __exit__(self, kind: object, *_: object) -> None:
         with self._locks[os.getpid()]:
+            caller = _caller() if _caller() in self._blocks else self._blocks[-1]
+            block = self._block_of(caller)
             try:
                 if kind is None and not self._tried:
                     self.wait()
-                if self._blocks == 1:
+                if len(self._blocks) == 1:
                     self.clear()
             finally:
-                self._blocks -= 1
+                self._blocks.remove(caller)
                 if self._blocks:
-                    self._gets = [get for get in self._gets if get[0] is not threading.current_thread()]
+                    self._gets = [get for get in self._gets if get[0] != block]
 
     def __del__(self) -> None:
         if self._gets and not self._tried:
