@@ -79,6 +79,22 @@ With a buffer of 6 GiB, the long stall is gone. The read itself was not traced.
 | A stream | 0.102, 0.126, 0.126 | 0.110, 0.122, 0.143 |
 | The longest of all | 0.114, 0.137, 0.139 | 0.124, 0.145, 0.168 |
 
+## A buffer that is always full
+
+`CAPACITY=60MiB bench/backlog.sh /dev/shm/new --data random`, with its job cut to five versions of 322 MB, 2 s apart. The later ones wait for the drain and an eviction. 03f4f55 and 35d28d4, in turn:
+
+| Stall, s | 0.5.0 | With the fixes |
+|---|---|---|
+| Third version | 6.00, 6.01, 5.91 | 6.03, 5.97, 6.14 |
+| Fourth | 8.13, 8.04, 8.39 | 7.98, 8.05, 7.84 |
+| Fifth | 8.31, 8.03, 7.83 | 8.03, 8.03, 8.07 |
+
+So the steady loop pays nothing for the look before each eviction. The spool was to be timed in the same runs, but they reached their time limit first, on both sides.
+
+## Waits
+
+A tester (a model) saw `cairn wait` take 7 s more after a new disk in an outage, as restart points are now rebuilt then. With a pack that returns errors it took 46 s, and 85 s with one that hangs, where it had taken 0.3 s. The machine was busy.
+
 Not timed: `save --base`, `reuse`, borrowed memory, the spool, the mount, and reads into a device.
 
 ## Threads

@@ -173,3 +173,5 @@ The 40 cases that moved to `test_eviction_looks.py`, `test_draining_again.py` an
 
 - `test_a_far_heir_is_looked_at_before_its_pruned_base_is_evicted`: its large put was aborted with "full of its own shards", the words of the open `short-pause-aborts-a-version-that-fits`.
 - `test_looks_at_a_slow_archive_run_side_by_side`: its put of 100 MiB was aborted as one that "can never fit", though it fits with no pause. The cause was not traced.
+
+The reader's own edit, which repeats a `recover` that a stall has interrupted, was read by another developer. It repeats only for exit 6 with that one message, checks each try for a sanitizer's report, and ends with the same demand.
