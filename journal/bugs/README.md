@@ -205,6 +205,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Under `cairn exec`, a last name or a marker came too late for its version](exec-misses-a-late-name-or-marker.md)
 - [Tests of `cairn exec` could fail after a stall](exec-tests-fail-after-a-stall.md)
 - [Under `cairn exec`, a signal can end a checkpoint halfway](exec-commits-a-checkpoint-that-ctrl-c-cut-short.md)
+- [Under `cairn exec`, writers that take turns share a version](exec-mixes-checkpoints-of-writers-in-turn.md)
 - [Two calls did not find a file under `cairn exec`](exec-two-calls-miss-a-stub.md)
 - [Open bugs of `cairn exec` that only a guess or speed work would cure](exec-cannot-tell.md)
 

@@ -190,6 +190,12 @@ def test_a_barrier_confirms_no_checkpoint_that_gave_way_to_an_older_one(site: Si
     assert (site.saved(), site.fit()) == ([1, 2], [1])
 
 
+def test_a_mesh_is_no_older_checkpoint(site: Site) -> None:
+    hold_until_saved(site, 2)
+    site.exec(1, FLAGS, *CASES, "makes_room_beside_a_mesh", succeeds=False)
+    assert site.saved() == site.fit() == [1, 2]
+
+
 def test_a_file_with_the_signs_number_is_late(site: Site) -> None:
     hold_until_saved(site)
     site.exec(1, ["--match", "chk*", "--end", "chk*.end"], *CASES, "indexes_late")

@@ -171,11 +171,23 @@ def makes_room_and_dies() -> None:
 
 @case
 def withdraws_its_second() -> None:
-    save("chk.odd")
+    save("chk.1")
     Path("chk.2").write_text("bad")
     sign()
     compute("saved")
     os.remove("chk.2")
+    WORLD.Barrier()
+    os.kill(os.getpid(), signal.SIGKILL)
+
+
+@case
+def makes_room_beside_a_mesh() -> None:
+    Path("chk.mesh").write_text("once")
+    save("chk.state", "1")
+    Path("chk.state").write_text("2")
+    sign()
+    compute("saved")
+    os.remove("chk.state")
     WORLD.Barrier()
     os.kill(os.getpid(), signal.SIGKILL)
 
