@@ -24,6 +24,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A script that a task had submitted waited for ranks that did not exist](batch-script-counts-as-a-task.md)
 - [A finished version that waited for the archive was never repaired](waiting-heir-blocks-a-replacement.md)
 - [In an outage, two new disks abort a save on a base that can still be read](two-new-disks-in-turn-abort-an-heir.md)
+- [In an outage, two new disks abort a save on an older base](two-new-disks-abort-an-older-bases-heir.md)
 - [Python's queue dropped a get that came during another thread's wait](python-queue-drops-another-threads-get.md)
 - [A former coordinator's table of mounts could replace a newer one](late-table-of-mounts.md)
 - [Three fixes of `exec` took in too much](exec-guesses-too-widely.md)
@@ -279,6 +280,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## The archive, eviction and pruning
 
+- [`status` says healthy while the log takes no entry](status-is-healthy-beside-a-stuck-prune.md)
 - [One pack that answered 500 stopped a run at its quota](unreadable-kept-pack-stops-a-run-at-its-quota.md)
 - [A lost version among a rule's last stopped the run at its quota](purged-version-fills-the-archive-quota.md)
 - [A prune looked for only some of the versions that it kept](prune-looks-for-only-some.md)
@@ -414,6 +416,9 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Recovery, backups and the catalog
 
+- [`recover` gives up a readable version whose base is lost](recover-gives-up-a-readable-heir.md)
+- [A move leaves the record copies of pruned versions](move-leaves-copies-of-pruned-records.md)
+- [`recover --older-archive` ends before versions show as lost](older-archive-ends-before-versions-are-lost.md)
 - [The manual's backup failed before the first version was persisted](backup-fails-before-the-first-version.md)
 - [A second recovery denied a commit that the first had named as lost](repeated-recovery-denies-a-lost-commit.md)
 - [`outcome` denied the commits that the archive had not heard of](outcome-is-wrong-after-a-lost-backlog.md)

@@ -1,0 +1,8 @@
+# `recover` gives up a readable version whose base is lost
+
+- **Found by** a tester (a model), twice in random faults: a version read back whole, and a second later `recover` gave it up.
+- **How it shows.** Each run's version 2 borrows one small block from its version 1, and neither is persisted. Three of six nodes lose their disks. `get` gave every block of version 2 in 7 of 10 runs, and `recover` then marked all seven `lost`, after which they cannot be read. If version 2 writes that block itself, it is kept.
+- **The promise.** [Recovery](../../docs/admin/recovery.md) "keeps every committed version that can still be read". [The guide to changes](../../docs/guides/changes.md) allows the loss of a lost base's heir, and the fault is beyond what parity covers.
+- **Cause** (read, not proved). `can_be_read` asks that each borrowed segment can be decoded whole. A reader needs only the data shards on which its frames lie.
+- **Open.** No fix was tried, for lack of time. To spare such a version is not enough: the drain and the repair would have to handle a segment of which only some frames are left.
+- **Test.** `recover-gives-up-a-readable-heir` in `tests/known_bugs/scripts`.
