@@ -13,8 +13,10 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A batch job was refused after its own save](batch-job-is-refused-after-its-own-save.md)
 - [A job's lost save passed for later than what it did after the recovery](lost-save-outdates-a-restore.md)
 - [A note on an old step took the run back](note-on-an-old-step.md)
+- [A pruned step let a fresh start pass](pruned-step-lets-a-fresh-start-pass.md)
 - [A mark on an abandoned version made the new line unfit](mark-reaches-a-branch.md)
 - [A job that had renamed its folder undid a `rewind`](renamed-folder-hides-a-restore.md)
+- [A `put` on an abandoned base undid a `rewind`](put-on-an-abandoned-base-undoes-a-rewind.md)
 - [`rm` did not see a batch job whose credential may only read](rm-misses-a-job-that-may-only-read.md)
 - [A requeued Slurm job counted as its first try, if it had inherited the count](inherited-restart-count.md)
 - [`put --base step:N` built on a version of another step](put-follows-a-rewritten-base.md)
@@ -70,6 +72,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A lone `restart` let a version mix two tries](lone-restart-mixes-two-tries.md)
 - [Ranks with different times made one version](ranks-differ-on-time.md)
 - [Two starts of a job passed for one, and one job for two](batch-job-was-misnamed.md)
+- [A job that was run again could not delete its own run](rerun-cannot-delete-its-own-run.md)
 - [A step named too few versions](bounds-by-step-missed-versions.md)
 - [`watch` started in the wrong place](watch-started-in-the-wrong-place.md)
 - [`étoile` was a new run beside `Étoile`](run-name-in-another-case-beyond-ascii.md)

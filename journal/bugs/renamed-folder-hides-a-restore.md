@@ -3,7 +3,7 @@
 - **Found by** a tester (a model): `renamed-folder-hides-an-older-restore`.
 - **How it showed.** A job restored into `state.part`, and renamed that. Someone rewound. The job's first save, under its own ID, passed as the successor of the copy. So it did if only the restore had `--per host`.
 - **Cause.** A folder is known by its path. Beside that, only an abandoned *save* made a job count as left behind.
-- **Fix.** So does its last restore, into any folder, if that has been abandoned and the job has neither read nor saved since. A `put` on a base is not judged by this.
+- **Fix.** So does its last restore, into any folder, if that has been abandoned and the job has neither read nor saved since. A note on the line is [not judged by this](put-on-an-abandoned-base-undoes-a-rewind.md).
 - **A regression, mended.** At first any restore counted, if it was older than the restart point. A tester (a model) had jobs refused that had restored again, or had looked at a version long after it was abandoned.
 - **A gap, mended.** A `get` from before the rewind passed for having its copy. Only a restore does.
 - **Tests.** `Lines.OnlyARestoreFromBeforeARewindStandsForItsCopy`, `Lines.ARewindAbandonsARestoreIntoAnyFolder`, `Lines.AnAbandonedRestoreThatWasAnsweredRefusesNothing`.

@@ -89,6 +89,7 @@ def test_a_note_has_the_step_of_its_pruned_base(shared: Cluster, run: str, tmp_p
     shared.run("persist", run, 3)
     shared.run("rm", run, 2, "--yes")
     assert "second history" in shared.run("put", run, "next", "--base", 1, code=REFUSED).err
+    assert "(step 200)" in shared.run("put", run, 150, f"state={__file__}", "--step", 150, code=REFUSED).err
     shared.run("put", run, "next", "--base", "restart")
 
 

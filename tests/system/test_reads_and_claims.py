@@ -186,6 +186,16 @@ def test_lsf_tells_the_ranks_of_a_rerun_from_the_first(shared: Cluster, run: str
     shell(shared, f"{save} 2", 0, *rank, "LSB_RESTART=Y")
 
 
+@pytest.mark.parametrize(("job", "again"), [("LSB_JOBID=7", "LSB_RESTART=Y"),
+                                            ("AWS_BATCH_JOB_ID=7", "AWS_BATCH_JOB_ATTEMPT=2")])
+def test_a_rerun_may_delete_its_own_run(shared: Cluster, run: str, tmp_path: Path, job: str,
+                                        again: str) -> None:
+    shell(shared, f"cairn save {run} next {write(tmp_path, {'state': 10})}; exit", 0, "env", job)
+    remove = f"cairn rm {run} --all --yes; exit"
+    assert "may still run" in shell(shared, remove, REFUSED, "env", f"{job}0", again).err
+    shell(shared, remove, 0, "env", job, again)
+
+
 @pytest.mark.parametrize("way_out", ["catches up", "mark", "restores", "trust"])
 def test_a_fresh_start_without_steps_prunes_no_longer_line(shared: Cluster, run: str, tmp_path: Path,
                                                            way_out: str) -> None:

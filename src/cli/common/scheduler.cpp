@@ -24,6 +24,13 @@ std::string value_in(const std::string& batch_job, const std::string& name) {
   return "";
 }
 
+/// What all starts of a job have in common, under the schedulers that cannot be asked.
+std::string_view in_any_start(std::string_view batch_job) {
+  for (const char* start : {" LSB_RESTART=", " AWS_BATCH_JOB_ATTEMPT="})
+    batch_job = batch_job.substr(0, batch_job.find(start));
+  return commit::without_script(batch_job);
+}
+
 /// What one of Slurm's commands prints, without the filters that the user has set.
 std::string ask_slurm(const std::string& command) {
   const std::string line =
@@ -58,7 +65,7 @@ void check_would_be_listed(const commit::Actor& job, const std::string& cluster)
 }  // namespace
 
 bool is_queued(const commit::Actor& job) {
-  if (commit::without_script(job.batch_job) == commit::without_script(client::batch_job())) return false;
+  if (in_any_start(job.batch_job) == in_any_start(client::batch_job())) return false;
   const auto name_of = [](const std::string& batch_job) {
     return std::pair(value_in(batch_job, "SLURM_JOB_ID"), value_in(batch_job, "SLURM_CLUSTER_NAME"));
   };

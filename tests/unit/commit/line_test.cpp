@@ -306,6 +306,15 @@ TEST_F(Lines, OnlyARestoreFromBeforeARewindStandsForItsCopy) {
   save(5, 140, {.job = "third"});
 }
 
+TEST_F(Lines, AJobWhoseRestoreWasAbandonedMayOnlyAddANoteToTheLine) {
+  restore(3);
+  rewind(4, 2, "colleague");
+  for (const VersionId base : {3U, 1U, 4U})
+    EXPECT_THAT(refusal(5, 120, {.judged = false, .base = base}), HasSubstr("state is older")) << base;
+  EXPECT_THAT(refusal(5, 80, {.judged = false, .base = 3}), HasSubstr("state is older"));
+  save(5, 80, {.judged = false, .base = 4});
+}
+
 TEST_F(Lines, ARunThatHasGivenUpStepsTakesPutsOnAnyBase) {
   save(4, std::nullopt, {.job = "first"});
   save(5, std::nullopt, {.job = "one", .base = 1});
