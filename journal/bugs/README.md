@@ -401,6 +401,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A staged heir that needs part of a lost pack was never safe again](staged-heir-cannot-drain-again.md)
 - [New disks in turn took the last good copy of a restart point](new-disks-take-the-last-good-copy.md)
 - [New disks in an outage took the last good copy of a restart point](new-disks-in-an-outage-take-the-last-copy.md)
+- [Retirements in an outage took the last good copy of a restart point](retiring-in-an-outage-takes-the-last-copy.md)
+- [Old disks in turn take the last good copy of a restart point](old-disks-in-turn-take-the-last-copy.md)
 - [Packs could take the room of a reserve that was all spent](spent-reserve-passes-for-forbidden.md)
 - [`verify` of everything stopped at a silent node](verify-of-all-stops-at-a-silent-node.md)
 - [Status missed one run that could not drain, and an outage after a failover](healthy-while-part-stands-still.md)

@@ -213,6 +213,22 @@ def test_nor_do_dead_ones_that_are_retired_in_turn(start: Start) -> None:
     check(cluster, "r", 1, 40 * MiB)
 
 
+def test_in_an_outage_wait_allows_no_stop_that_retired_nodes_have_made_unsafe(start: Start) -> None:
+    cluster = start("--nodes", 7, "--capacity", "512MiB")
+    put_persisted(cluster, 1, 40 * MiB)
+    cluster.run("wait")
+    cluster.set_archive("outage=1")
+    for node in 4, 5:
+        cluster.kill(node)
+        cluster.run("retire", node)
+    # It may pass only if the stripes happen to lack one of those nodes.
+    if cluster.run("wait", "--timeout", "12s", code=None).code != 0:
+        cluster.set_archive("outage=0")
+        cluster.run("wait")
+    cluster.kill(6)
+    check(cluster, "r", 1, 40 * MiB)
+
+
 @pytest.mark.parametrize("command", ["prune", "retain"])
 def test_two_versions_that_share_a_pack_count_as_one(cluster: Cluster, command: str) -> None:
     put_cold(cluster, "r", 1, MiB)

@@ -235,6 +235,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
   const bool open = task.open != TxnId::none;
   const auto firsts =
       open ? first_shards(node, task.open, stop) : std::map<format::SegmentRef, std::uint32_t>();
+  bool exposed = false;
   const auto take_in = [&](const std::vector<Survey::Finding>& findings) {
     check_stop(stop);
     std::vector<Mending> all;
@@ -269,6 +270,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
     }
     mend(node, repairs, reader, *map, all, stop);
     for (const Mending& mending : all) holdings.add(mending.holding);
+    exposed |= guards && !std::ranges::all_of(all, has_a_spare);
   };
   Survey survey(node.links(), map, up, wait, take_in);
   if (open) {
@@ -291,6 +293,7 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
   });
   const bool gone = client::surely_gone(surveyed.code()) || surveyed.code() == Errc::lost;
   if (!surveyed.ok() && !(task.evictable && gone)) raise(surveyed.failure());
+  if (exposed) fail(Errc::unavailable, "too few of its nodes are left for a shard to spare");
   copies.settle();
   return holdings.joined();
 }

@@ -16,7 +16,7 @@ struct Repairs {
 
 /// Returns who holds the portion's shards afterwards. Shards of nodes that are down stay missing.
 /// A task that is both evictable and sparing guards a restart point in an outage. It takes in all that the
-/// version borrows, passes if its index has left the buffer, and fails unless every node has done its part.
+/// version borrows, passes if its index has left the buffer, and fails unless the rest ends with a spare.
 std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
                                     const std::stop_token& stop);
 
