@@ -175,3 +175,4 @@ The 40 cases that moved to `test_eviction_looks.py`, `test_draining_again.py` an
 - `test_looks_at_a_slow_archive_run_side_by_side`: its put of 100 MiB was aborted as one that "can never fit", though it fits with no pause. The cause was not traced.
 
 The reader's own edit, which repeats a `recover` that a stall has interrupted, was read by another developer. It repeats only for exit 6 with that one message, checks each try for a sanitizer's report, and ends with the same demand.
+That developer also read `withdraws_its_second`, which is weaker again since a fix was undone. Its harder case is the open bug `exec-restarts-from-a-withdrawn-checkpoint`.

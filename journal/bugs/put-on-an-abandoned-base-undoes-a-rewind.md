@@ -5,4 +5,4 @@
 - **Cause.** To let notes pass, the check of [an abandoned restore](renamed-folder-hides-a-restore.md) excused every `put` on a base.
 - **Fix.** It excuses only a note: the base is on the line, and the step is not higher than the run's. The base alone would not do, since a job may put each step on its mesh, or on `restart`.
 - **Test.** `Lines.AJobWhoseRestoreWasAbandonedMayOnlyAddANoteToTheLine`.
-- **Left.** A job that puts its state on a base on the line, and gives no step, sends the same requests as one that adds a note. Refusing those was tried, and a tester (a model) had correct jobs refused.
+- **Left.** A job that puts its state on a base on the line, and gives no step, sends the same requests as one that adds a note. Refusing those was tried, and a tester (a model) had correct jobs refused. `stepless-put-undoes-a-rewind` in `tests/known_bugs/scripts` shows it.
