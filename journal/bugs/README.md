@@ -404,6 +404,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [Retirements in an outage took the last good copy of a restart point](retiring-in-an-outage-takes-the-last-copy.md)
 - [Old disks in turn take the last good copy of a restart point](old-disks-in-turn-take-the-last-copy.md)
 - [Packs could take the room of a reserve that was all spent](spent-reserve-passes-for-forbidden.md)
+- [Beside a dead node, `verify` exited 6 for damage that it had found](verify-loses-the-damage-that-it-found.md)
 - [`verify` of everything stopped at a silent node](verify-of-all-stops-at-a-silent-node.md)
 - [Status missed one run that could not drain, and an outage after a failover](healthy-while-part-stands-still.md)
 - [A draining restart point did not share its base's loss](draining-heir-misses-its-bases-loss.md)
@@ -547,6 +548,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A quota guessed what versions borrow](quota-guesses-borrowed-bytes.md)
 - [Going back locked a run out of its quota](going-back-fills-the-quota.md)
 - [`reuse` locked a run out of its quota](reuse-fills-the-quota.md)
+- [Open: `save --base` can lock a run out of its quota](save-on-base-fills-the-quota.md)
 - [What a second heir borrowed was not counted](second-heir-is-not-counted.md)
 - [A deleted version was left out of a quota twice](deleted-version-is-still-excused.md)
 - [Two rewinds locked a run out of its quota](copies-fill-the-quota.md)

@@ -14,10 +14,16 @@
 A tester (a model) then locked runs out with `save --base` (15 of 23 in a random walk), with `reuse` beside a run of 1 kB under the same quota, and with a `--keep-every` that kept nothing.
 
 - **Cause.** Only `reuse` asked, equal parts made the quota look too small for whole versions, and only a bare `--keep-last` was reckoned with.
-- **Fix.** `save --base` gets the same answer, and then sends everything. Each run is reckoned with its own size and rule, and multiples count like pins.
-- **A trap.** The size of a whole version was that of the last one that was sent whole. A folder that only grows would then have been sent whole where that no longer fits, and refused at 60% of its quota. The size now grows with the data (`ThatAFolderHasOutgrownLetsItBorrow`).
+- **Fix.** `save --base` got the same answer, which [was undone](save-on-base-fills-the-quota.md). Each run is reckoned with its own size and rule, and multiples count like pins.
+- **A trap.** The size of a whole version was that of the last one that was sent whole. A folder that only grows would then have been sent whole where that no longer fits, and refused at 60% of its quota. The size now grows with the data (`ThatTheDataHasOutgrownAllowsALoan`).
 - **Rejected.** Not to count what is dead in borrowed segments. Every run on bases could then hold twice its quota, and one with more dead bytes would still be locked out.
-- **Tests.** `ArchiveQuota.ThatJustHoldsWholeVersionsHasAFolderSentWhole`, `ThatIsSharedWithASmallRunAllowsNoLoan` and `AllowsNoLoanUnderARuleThatKeepsMultiplesToo`. The tester's walks then had no refusal in 78 runs.
-- **Cost.** In a tight quota, `save --base` sends everything. A folder that then grows past a quarter of it, under `--keep-last 3`, is refused, where small changes would have fitted.
+- **Tests.** `ArchiveQuota.ThatIsSharedWithASmallRunAllowsNoLoan` and `AllowsNoLoanUnderARuleThatKeepsMultiplesToo`.
+- **A regression.** A neighbour was reckoned by its newest version, so a loan was denied where its older ones left no room for a whole version. A loan is now denied only if the base would fit whole (`ThatANeighbourLeavesNoRoomForAWholeVersionAllowsALoan`).
 - **Left.** A version whose writer names a base and puts only the changes has to borrow, as the store has no way to write its segments anew (`put-on-base-locks-a-run-out-of-its-quota`).
-  Under `--keep-within`, the number of kept versions is not known ahead. A coordinator that takes over between a save's opening and its first put lets it borrow.
+  Under `--keep-within`, the number of kept versions is not known ahead.
+
+## Open: data that grows is sent whole and refused
+
+- **Found** by trying on `reuse` what a tester (a model) had found for `save --base`: `growing-reuse-is-sent-whole-and-refused`.
+- **Cause.** It is a cost of the first fix, which the second brought to rules with `--keep-every` and to more shared quotas. The loan is denied when the version opens, by the size of its base, as its own is not known yet.
+- **Why the fixes stay.** `reuse` sends everything at the end of each row, so such data is refused then in any case. Without them, data that fits whole is refused for good.

@@ -193,6 +193,30 @@ def test_verify_of_everything_goes_on_past_those_shards(start: Start) -> None:
         assert [one["run"] for one in checked] == ["z"]
 
 
+def test_verify_reports_a_rotten_evicted_version_beside_a_dead_node(start: Start) -> None:
+    cluster = start(*FLAGS, "--replace-after", "1h")
+    put_cold(cluster, "r", 1, MiB)
+    damage(largest(packs(cluster)))
+    put_cold(cluster, "z", 1, 100)
+    cluster.kill((cluster.coordinator() + 1) % 4)
+    verify = cluster.run("verify", code=1)
+    assert "1 of the versions did not pass" in verify.err
+    assert b"of z:" in verify.out
+
+
+def test_verify_keeps_what_it_has_found_when_its_time_is_up(cluster: Cluster) -> None:
+    put_cold(cluster, "a", 1, 20_000)
+    damage(largest(packs(cluster)))
+    put_cold(cluster, "z", 1, 16 * MiB)
+    cluster.set_archive("stream_rate=100kB/s")
+    verify = cluster.run("verify", "--timeout", "5s", code=None)
+    cluster.set_archive("stream_rate=0")
+    # On a busy machine the time may be up before it has found anything.
+    if "of a has no good copy" in verify.err:
+        assert verify.code == 1
+        assert b"of a:" in verify.out
+
+
 def test_nodes_that_retire_take_no_last_good_copy_with_them(start: Start) -> None:
     cluster = start("--nodes", 7, "--capacity", "512MiB")
     put_persisted(cluster, 1, 8 * MiB)

@@ -17,11 +17,14 @@ bool whole(const VerifyReport& report) {
 
 struct Verifier {
   Context& context;
+  Status& hidden;  ///< Why it is not known whether what is bad in the archive has a good copy.
   Owners owners{context};
   VerifyReport report;
   std::map<TxnId, std::uint64_t> missing;  ///< Shards, by the version that wrote them.
   std::map<TxnId, Status> unchecked;       ///< Why some of those that a version wrote could not be read.
   std::optional<Instant> waits_until;
+
+  Millis silence() const { return std::min(context.patience().timeout / 2, longest_silence); }
 
   Finish start(const format::SegmentRef& segment) {
     const auto shards = call_owner<protocol::VerifyShards>(context, segment);
@@ -35,7 +38,7 @@ struct Verifier {
               const std::function<Status()>& archived) {
     // A node that pauses is waited for.
     while (!archived && shards.bad == 0 && !shards.doubt.ok()) {
-      if (!waits_until) waits_until = after(std::min(context.patience().timeout / 2, longest_silence));
+      if (!waits_until) waits_until = after(silence());
       if (Clock::now() >= *waits_until) break;
       std::this_thread::sleep_for(100ms);
       shards = call_owner<protocol::VerifyShards>(context, segment)().value();
@@ -52,11 +55,18 @@ struct Verifier {
     if (archived && !copy.ok()) ++report.bad_archive_segments;
     if (copy.ok() || shards.good >= segment.placement.data_shards()) return;
 
-    SegmentReader reader(context.session, context.patience());
+    if (archived && !hidden.ok()) return;
+    // The archive's bad copy is damage, whatever a silent node may have.
+    SegmentReader reader(context.session,
+                         archived && !shards.doubt.ok() ? Patience{silence()} : context.patience());
     const auto read = attempt(
         [&] { format::check_decoding(reader.read({segment, 0, segment.length}, {Priority::background})); });
-    if (read.code() == Errc::unavailable) raise(read.failure());
-    if (!read.ok()) ++report.unreadable_segments;
+    if (read.code() == Errc::unavailable) {
+      if (!archived) raise(read.failure());
+      hidden = read.failure();
+    } else if (!read.ok()) {
+      ++report.unreadable_segments;
+    }
   }
 };
 
@@ -80,8 +90,8 @@ VerifyReport verify_bare(Context& context, const commit::Record& record) {
   return report;
 }
 
-VerifyReport verify_tiers(Context& context, const commit::Record& record) {
-  Verifier verifier{context};
+VerifyReport verify_tiers(Context& context, const commit::Record& record, Status& hidden) {
+  Verifier verifier{context, hidden};
   for_segments(context, record, [&](const format::SegmentRef& segment) { return verifier.start(segment); });
   // Shards may go once their version is persisted, which it may have become meanwhile.
   Owners now(context);
@@ -107,13 +117,17 @@ void verify_log(Context& context, const commit::Record& record) {
 }  // namespace
 
 VerifyReport verify(Context& context, const commit::Record& record) {
+  Status hidden;
   const VerifyReport report =
-      context.session.archive ? verify_bare(context, record) : verify_tiers(context, record);
+      context.session.archive ? verify_bare(context, record) : verify_tiers(context, record, hidden);
   if (report.bad_archive_segments > 0) check_not_pruned(context, record);
   // The cluster takes no client's word for a loss, or for its end. It looks for itself, and mends what it
   // can.
   if (!context.session.archive && (report.bad_archive_segments > 0 || record.loss))
     context.ask(commit::query::CheckArchived{record.txn, random_u64(), true});
+  if (!hidden.ok() && report.unreadable_segments == 0)
+    fail(Errc::corrupt, "{} is damaged in the archive, and no other copy can be reached now: {}",
+         commit::name_of(record), hidden.message);
   if (whole(report) && record.state == State::persisted) verify_log(context, record);
   return report;
 }

@@ -73,8 +73,7 @@ struct OpenVersion {  // NOLINT(clang-analyzer-optin.performance.Padding): there
   Millis repair_at{0};
   std::uint64_t lost_disks = 0;  ///< The roster's count, as last seen.
   Loan loan;
-  bool loan_could_fill_quota = false;  ///< When it opened in this term.
-  NodeSessions::Poll poll;             ///< Begun after its ranks had finished.
+  NodeSessions::Poll poll;  ///< Begun after its ranks had finished.
   std::optional<Millis> polled_at;
   std::uint64_t held_bytes = 0;  ///< Of its shards, on all nodes together, once it is in trouble.
   Millis advanced{0};            ///< When those last rose.

@@ -179,6 +179,9 @@ bool loan_could_fill_quota(const Ledger& ledger, const Record& record) {
   if (!record.base || !counts_versions(ledger.run(record.run))) return false;
   return std::ranges::any_of(quotas_over(ledger, record.run), [&](const Quota* quota) {
     if (!quota->archive_bytes) return false;
+    const double own_whole = stored_if_whole(ledger, ledger.at(record.base->txn));
+    if (own_whole > static_cast<double>(archive_left(ledger, *quota, expiring_under(ledger, *quota))))
+      return false;
     double to_renew = 0;  // The last versions of each run, and the next.
     double lasting = 0;
     double open = 0;
@@ -190,7 +193,7 @@ bool loan_could_fill_quota(const Ledger& ledger, const Record& record) {
       }
       const bool own = name == record.run;
       const double whole =
-          stored_if_whole(ledger, ledger.at(own ? record.base->txn : run.readable.rbegin()->second));
+          own ? own_whole : stored_if_whole(ledger, ledger.at(run.readable.rbegin()->second));
       to_renew += whole * (std::max(static_cast<double>(run.rule.keep->keep_last), 1.0) + 1);
       if (own) open = whole * static_cast<double>(run.open.size());
       for (const auto& [version, txn] : run.readable) lasting += stays(run.rule, ledger.at(txn)) ? whole : 0;

@@ -2,6 +2,7 @@
 #include <gtest/gtest.h>
 
 #include "commit/ledger/stored_bytes.hpp"
+#include "commit/versions/quotas.hpp"
 #include "unit/commit/samples.hpp"
 
 namespace cairn::commit {
@@ -162,17 +163,12 @@ TEST_F(ArchiveQuota, ExcusesWhatOnlyAnUnfitCopyBorrows) {
   EXPECT_EQ(state_of(6), State::committed);
 }
 
-TEST_F(ArchiveQuota, ThatJustHoldsWholeVersionsHasAFolderSentWhole) {
+TEST_F(ArchiveQuota, ThatJustHoldsWholeVersionsLetsAFolderBorrow) {
   ledger.save(persisted(1, MiB));
-  EXPECT_FALSE(offers_base(1, 4 * MiB));
+  EXPECT_TRUE(offers_base(1, 4 * MiB));
 }
 
-TEST_F(ArchiveQuota, WithAVersionToSpareLetsAFolderBorrow) {
-  ledger.save(persisted(1, MiB));
-  EXPECT_TRUE(offers_base(1, 5 * MiB));
-}
-
-TEST_F(ArchiveQuota, ThatAFolderHasOutgrownLetsItBorrow) {
+TEST_F(ArchiveQuota, ThatTheDataHasOutgrownAllowsALoan) {
   ledger.save(persisted(1, MiB));
   for (VersionId id = 2; id <= 3; ++id) {
     Record heir = persisted(id, MiB);
@@ -182,7 +178,19 @@ TEST_F(ArchiveQuota, ThatAFolderHasOutgrownLetsItBorrow) {
     for (VersionId lender = 1; lender < id; ++lender) borrowed[lender] = MiB;
     ledger.save(heir);
   }
-  EXPECT_TRUE(offers_base(3, 5 * MiB));
+  ledger.save("run", Rule{rule, 1});
+  ledger.save(Quota{"run", {}, 7 * MiB});
+  Record next = persisted(4, 0);
+  next.base = Base{3, txn_of(3)};
+  EXPECT_FALSE(loan_could_fill_quota(ledger, next));
+}
+
+TEST_F(ArchiveQuota, ThatANeighbourLeavesNoRoomForAWholeVersionAllowsALoan) {
+  Record older = persisted(8, 4 * MiB);
+  older.run = "run/other";
+  ledger.save(older);
+  add_neighbour(KiB);
+  EXPECT_TRUE(lends_under(5 * MiB + 512 * KiB));
 }
 
 TEST_F(ArchiveQuota, ThatIsSharedWithASmallRunAllowsNoLoan) {
