@@ -176,3 +176,4 @@ The 40 cases that moved to `test_eviction_looks.py`, `test_draining_again.py` an
 
 The reader's own edit, which repeats a `recover` that a stall has interrupted, was read by another developer. It repeats only for exit 6 with that one message, checks each try for a sanitizer's report, and ends with the same demand.
 That developer also read `withdraws_its_second`, which is weaker again since a fix was undone. Its harder case is the open bug `exec-restarts-from-a-withdrawn-checkpoint`.
+So were the unit tests of a quota's loans to `save --base`, which follow the undoing of that fix, and a new test of `verify`'s time limit. That asserted nothing if the limit came before the damage, and now tries a longer one.

@@ -209,12 +209,14 @@ def test_verify_keeps_what_it_has_found_when_its_time_is_up(cluster: Cluster) ->
     damage(largest(packs(cluster)))
     put_cold(cluster, "z", 1, 16 * MiB)
     cluster.set_archive("stream_rate=100kB/s")
-    verify = cluster.run("verify", "--timeout", "5s", code=None)
-    cluster.set_archive("stream_rate=0")
     # On a busy machine the time may be up before it has found anything.
-    if "of a has no good copy" in verify.err:
-        assert verify.code == 1
-        assert b"of a:" in verify.out
+    for limit in "5s", "15s", "45s", "135s":
+        verify = cluster.run("verify", "--timeout", limit, code=None)
+        if "of a has no good copy" in verify.err:
+            break
+    cluster.set_archive("stream_rate=0")
+    assert "of a has no good copy" in verify.err and verify.code == 1
+    assert b"of a:" in verify.out
 
 
 def test_nodes_that_retire_take_no_last_good_copy_with_them(start: Start) -> None:
