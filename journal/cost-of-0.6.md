@@ -91,6 +91,26 @@ With a buffer of 6 GiB, the long stall is gone. The read itself was not traced.
 
 So the steady loop pays nothing for the look before each eviction. The spool was to be timed in the same runs, but they reached their time limit first, on both sides.
 
+## The release
+
+03f4f55 and 18e06e1, in turn, with the first two commands of this page and the drain's. Only Python's queue has changed since. The host took CPU from four of the six runs, 12 to 23 s each.
+
+| | 0.5.0 | 0.6.0 |
+|---|---|---|
+| First stall, s | 4.15, 3.95, 4.03 | **4.82**, 4.14, 3.96 |
+| Second stall, s | 3.49, 3.48, 3.55 | 3.55, **3.74**, 3.50 |
+| Restart, s | 3.52, 3.32, 3.81 | 3.48, 3.70, 3.38 |
+| A cell's p99, ms | 169, 149, 181 | 172, 131, 181 |
+| A tiny version, ms | 10.2, 7.5, 10.8 | 11.4, 10.4, 8.9 |
+| The library beside `exec`, s | 0.124, 0.151, 0.132 | 0.146, 0.158, 0.128 |
+| `exec`, blocks | 0.161, 0.175, 0.160 | 0.146, 0.193, 0.149 |
+| `exec`, a view | 0.179, 0.184, 0.161 | 0.147, 0.204, 0.164 |
+| `exec`, a stream | 0.185, 0.182, 0.143 | 0.147, 0.191, 0.158 |
+| The stream's longest | 0.193, 0.232, 0.163 | **0.452, 0.530, 0.456** |
+| The drain, s | 9.3, 8.9, 8.8 | 8.4, 8.9, 9.3 |
+
+The main job's stalls are longer in two pairs and shorter in the third, in which the host left 0.6.0 alone. That is too noisy to show a cost of a few percent, or to rule one out.
+
 ## Waits
 
 A tester (a model) saw `cairn wait` take 7 s more after a new disk in an outage, as restart points are now rebuilt then. With a pack that returns errors it took 46 s, and 85 s with one that hangs, where it had taken 0.3 s. The machine was busy.

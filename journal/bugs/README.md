@@ -4,6 +4,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Jobs, ranks and restarts
 
+- [A note lets its job undo a `rewind`](note-then-save-undoes-a-rewind.md)
 - [A `fit` mark gave an open version a parent that its job never had](fit-mark-gives-a-false-parent.md)
 - [A look at the newest version let a running job undo a `rewind`](look-undoes-a-rewind.md)
 - [`rm` did not see a batch job that had only called `open`](rm-misses-a-job-that-only-opens.md)
@@ -172,6 +173,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Unchanged programs
 
+- [On fewer ranks, `exec` marks replaced checkpoints unfit](exec-marks-checkpoints-unfit-on-fewer-ranks.md)
 - [Two restarts under `cairn exec` failed every time](exec-restart-after-a-note-or-a-rewind.md)
 - [A checkpoint that the program deleted as bad stayed the restart point](exec-revives-a-deleted-checkpoint.md)
 - [Under `cairn exec`, one rank's checkpoint could go on after its commit unnoticed](exec-checkpoint-goes-on-after-a-meeting.md)
@@ -283,6 +285,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## The archive, eviction and pruning
 
+- [`verify`'s report leaves out a damaged version while a node is down](verify-json-leaves-out-a-damaged-version.md)
 - [`status` says healthy while the log takes no entry](status-is-healthy-beside-a-stuck-prune.md)
 - [One pack that answered 500 stopped a run at its quota](unreadable-kept-pack-stops-a-run-at-its-quota.md)
 - [A lost version among a rule's last stopped the run at its quota](purged-version-fills-the-archive-quota.md)
@@ -565,6 +568,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Nodes, disks and the network
 
+- [Past retirements hold up `wait` in an outage](past-retirements-hold-up-wait-in-an-outage.md)
 - [A fault in `cluster.toml` was reported for `cluster.toml.new`](message-names-a-draft.md)
 - [After a storm, nodes came back to each other's slots](nodes-return-to-each-others-slots.md)
 - [A read called a version lost while two of its nodes were only down](read-forgets-a-silent-holder.md)
@@ -685,6 +689,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Tests
 
+- [A unit test failed by chance under ThreadSanitizer](test-overwrites-what-was-sent.md)
 - [A test of the drain counted lookups that grow with time](drain-test-counts-other-lookups.md)
 - [The test of a builder's bad links met its case only by chance](bad-link-test-misses-its-case.md)
 - [Tests that copied or measured a running cluster's archive failed now and then](tests-copy-a-live-archive.md)

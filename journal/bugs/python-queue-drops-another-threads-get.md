@@ -22,8 +22,11 @@
 - **Cause.** The fix gave gets to threads, and counted blocks.
 - **Fix.** A get belongs to the innermost block of its task or thread, and parties are counted. A `ContextVar` was weighed, but a task that is made inside a block would inherit it.
 - **Tests.** `test_a_task_that_fails_leaves_the_gets_of_another`, `test_an_inner_block_that_fails_leaves_the_outer_ones_gets`, `test_a_get_starts_a_new_list_in_an_inner_block`.
+- **A regression, mended.** The get of a helper in no block outlived a failed inner block. It now belongs to the innermost block, if all are one party's (`test_an_inner_block_that_fails_drops_its_helpers_gets`).
 
 ## Open
+
+While a task and its child both have blocks, a get after a failed wait starts no new list, so a fallback fails (`queue-keeps-a-failed-list-in-a-child-task`). That came with the second fix, and is loud where the old bug was silent.
 
 If a thread that is in no block has a failed wait, the one open block ends with no error and unfilled arrays (`queue-block-misses-a-failed-wait`).
 The attempt above cured that, and broke programs that hand the wait to an executor and catch its error. The queue sees the same calls in both.

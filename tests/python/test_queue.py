@@ -146,3 +146,13 @@ def test_a_get_starts_a_new_list_in_an_inner_block(run: cairn.Run) -> None:
         queue.get("a")
         got, = queue.wait()
     assert_same(got, noise(3))
+
+
+def test_an_inner_block_that_fails_drops_its_helpers_gets(run: cairn.Run) -> None:
+    with ThreadPoolExecutor(1) as helper, save(run, a=noise(3)).queue() as queue:
+        with pytest.raises(ZeroDivisionError), queue:
+            helper.submit(queue.get, "absent").result()
+            raise ZeroDivisionError
+        queue.get("a")
+        got, = queue.wait()
+    assert_same(got, noise(3))

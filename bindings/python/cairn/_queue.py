@@ -39,7 +39,9 @@ class GetQueue:
         with self._locks[os.getpid()]:
             if self._tried:
                 self.clear()
-            self._gets.append((self._block_of(_caller()), key, out))
+            # A helper that is in no block works for the only one who is.
+            caller = self._blocks[0] if len(set(self._blocks)) == 1 else _caller()
+            self._gets.append((self._block_of(caller), key, out))
 
     def wait(self) -> list[Any]:
         """Does the gets, and returns their arrays in order. If it fails, they stay for another wait, unless

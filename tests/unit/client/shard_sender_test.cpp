@@ -7,6 +7,11 @@
 namespace cairn::client {
 namespace {
 
+// ThreadSanitizer notes what a send has read only after the call, when the bytes may long have arrived.
+__attribute__((no_sanitize("thread"))) void flip_sent(const std::byte* sent) {
+  *reinterpret_cast<unsigned char*>(const_cast<std::byte*>(sent)) ^= 1U;
+}
+
 class LateShard : public testing::Test {
  protected:
   static constexpr std::uint32_t width = 4;
@@ -49,7 +54,7 @@ class LateShard : public testing::Test {
   void start_and_overwrite() {
     const Buffer shard = start();
     for (NodeId node = 0; node < width; ++node) replies[node] = puts[node].take();
-    *const_cast<std::byte*>(shard.data()) ^= std::byte{1};
+    flip_sent(shard.data());
   }
   /// The other nodes sync theirs. Returns the first node's reply.
   Callback<protocol::Stored> send(bool last) {
