@@ -152,6 +152,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [promise-check](promise-check.md): The first eight checks of the promises, and what nothing checks.
 - [promise-check-register](promise-check-register.md): The check on the new catalog, with crashes of all nodes and power cuts.
 - [promise-check-history](promise-check-history.md): The check of recovery, lost packs and histories, by staging each doubt.
+- [release-check-0.6](release-check-0.6.md): The recorded check of 0.6.0, with power cuts and 64 nodes.
 - [release-check](release-check.md): The recorded check of release 0.5.0, and what it does not cover.
 - [simulator](simulator.md): A seeded simulator finds races that real processes cannot replay.
 - [catalog-simulation](catalog-simulation.md): The simulators run the real catalog, since a stand-in had hidden a loss.
