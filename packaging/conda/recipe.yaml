@@ -1,7 +1,7 @@
 # In a checkout: rattler-build build --recipe packaging/conda -c conda-forge
 package:
   name: cairn
-  version: 0.6.0
+  version: 0.7.0
 
 source:
   path: ../..

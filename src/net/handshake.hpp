@@ -10,7 +10,7 @@
 
 namespace cairn::net {
 
-constexpr std::uint32_t protocol_version = 6;
+constexpr std::uint32_t protocol_version = 7;
 
 enum class Role : std::uint8_t { client, server };
 

@@ -1,6 +1,6 @@
 """Copy this folder into a repository of packages. Then, in a checkout:
 
-    spack dev-build cairn@0.6.0
+    spack dev-build cairn@0.7.0
 """
 
 import spack.package as spack  # type: ignore[import]
@@ -11,7 +11,7 @@ class Cairn(CMakePackage):  # type: ignore[misc]
     """A checkpoint store for large parallel simulations."""
 
     has_code = False
-    spack.version("0.6.0")
+    spack.version("0.7.0")
 
     spack.variant("fortran", default=True, description="Build the Fortran modules")
 
