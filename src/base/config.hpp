@@ -63,6 +63,12 @@ struct NodeConfig {
   std::optional<std::uint16_t> http_port;  ///< See ClusterConfig::http_port_of.
 };
 
+/// For a buffer that `cairn job` has started: its name and folders are new, and it ends with its job.
+struct JobConfig {
+  std::uint32_t incarnation = 0;  ///< What it founds. The job has reserved that number in the archive.
+  std::string holder;             ///< The job, in words for people.
+};
+
 struct ClusterConfig {
   std::string secret;
   std::vector<NodeConfig> nodes;  ///< By node number.
@@ -79,6 +85,7 @@ struct ClusterConfig {
   std::uint32_t versions_ahead = 1;  ///< For so many versions of each active run, room is kept free.
   Tls tls = Tls::on;
   std::string name;  ///< Random. Files from releases up to 0.3.0 have none.
+  std::optional<JobConfig> job;
 
   /// With the owner's credential.
   ClientConfig for_clients() const;
