@@ -11,16 +11,10 @@ from pathlib import Path
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 
 from faults.cluster import Cluster, wait_for  # noqa: E402
-from faults.sample import HOSTS, SAMPLES, codecs_in, sample_addresses  # noqa: E402
+from faults.sample import SAMPLES, codecs_in, configure, sample_addresses  # noqa: E402
 from faults.tarball import pack  # noqa: E402
 
-
-def configure(cluster: Cluster) -> None:
-    """Every path is relative, so that the folder can be unpacked anywhere."""
-    cluster.run("init", cluster.dir, "--hosts", ",".join(HOSTS), "--folder", "/nodes", "--capacity", "1GiB",
-                "--archive", cluster.dir / "archive")
-    config = cluster.dir / "cluster.toml"
-    config.write_text(config.read_text().replace('"/nodes/', '"').replace(f'"{cluster.dir}/', '"'))
+NODES = 4
 
 
 def make_tree(tree: Path) -> None:
@@ -70,7 +64,7 @@ def fill(cluster: Cluster) -> None:
     unmounted = archive.rename(cluster.dir / "unmounted")
     written = cluster.run("write-unpersisted", program="format_sample")
     (cluster.dir / "unpersisted.txt").write_bytes(written.out)
-    wait_for("the nodes to note it", lambda: len(list(cluster.dir.glob("node-*/committed/*"))) == len(HOSTS))
+    wait_for("the nodes to note it", lambda: len(list(cluster.dir.glob("node-*/committed/*"))) == NODES)
     wait_for("a sealed file", lambda: any(map(is_sealed, cluster.dir.glob("node-*/shards/*.shards"))))
     cluster.down()
     unmounted.rename(archive)
@@ -81,7 +75,7 @@ def main() -> None:
         cluster = Cluster(Path(folder) / "cluster")
         sample = SAMPLES / f"{cluster.run('--version').text.split()[1]}.tar.xz"
         try:
-            configure(cluster)
+            configure(cluster, NODES)
             cluster.up()
             fill(cluster)
         finally:

@@ -1,19 +1,46 @@
-"""What the writer of tests/formats and its test share."""
+"""What the writers of the stored samples and their tests share."""
 
 import contextlib
 import fcntl
+import hashlib
 import os
 import socket
 import struct
 import tempfile
 from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
-from faults.cluster import ROOT
+from faults.cluster import ROOT, Cluster
 
 SAMPLES = ROOT / "tests" / "formats"
-# A catalog remembers its members' addresses, so a sample's cluster cannot take free ones.
-HOSTS = [f"127.77.0.{number}:17420" for number in range(1, 5)]
+
+
+def configure(cluster: Cluster, nodes: int) -> None:
+    """Every path is relative, so that the folder can be unpacked anywhere. A catalog remembers its members'
+    addresses, so a sample's cluster cannot take free ones."""
+    hosts = ",".join(f"127.77.0.{node + 1}:17420" for node in range(nodes))
+    cluster.run("init", cluster.dir, "--hosts", hosts, "--folder", "/nodes", "--capacity", "1GiB",
+                "--archive", cluster.dir / "archive")
+    config = cluster.dir / "cluster.toml"
+    config.write_text(config.read_text().replace('"/nodes/', '"').replace(f'"{cluster.dir}/', '"'))
+
+
+def contents(cluster: Cluster, *flags: object) -> dict[str, Any]:
+    """Each readable version's place in its run, its marks, and a digest of each of its blocks."""
+    def digest(*command: object) -> str:
+        return hashlib.sha256(cluster.run(*command, *flags).out).hexdigest()
+
+    found = {}
+    for run in cluster.json("ls", *flags):
+        for entry in cluster.json("ls", run, *flags):
+            if entry["state"] in ("committed", "persisted"):
+                version = entry["version"]
+                keys = [block["key"] for block in cluster.json("ls", run, version, *flags)]
+                found[f"{run} {version}"] = {
+                    **{name: entry[name] for name in ("step", "parent", "abandoned", "pinned", "unfit")},
+                    "blocks": {key: digest("get", run, version, key) for key in keys}}
+    return found
 
 
 @contextlib.contextmanager

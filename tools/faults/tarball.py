@@ -13,7 +13,7 @@ def pack(cluster: Cluster, sample: Path) -> None:
     """Leaves out the secret and what is made from it. The test draws a new one."""
     config = cluster.dir / "cluster.toml"
     config.write_text(re.sub(r"(?m)^secret = .*", 'secret = "SECRET"', config.read_text()))
-    left_out = ["logs", "client.toml", "plots.toml", "*.pem", "*.log", "*.pid", "*.tmp", "reserve",
+    left_out = ["logs", "client.toml", "plots.toml", "*.pem", "*.log", "*.pid", "*.tmp", "reserve*",
                 ".Uploads"]
     subprocess.run(["tar", "--create", "--sparse", "--xz", "--sort=name", "--owner=0", "--group=0",
                     *(f"--exclude={name}" for name in left_out), "--file", sample, "."],
