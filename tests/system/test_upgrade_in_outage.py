@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 from conftest import clean_up
-from faults.cluster import ROOT, Cluster
+from faults.cluster import ROOT, Cluster, wait_for
 from faults.sample import contents, sample_addresses
 from faults.tarball import unpack
 from support import NOT_FOUND
@@ -73,7 +73,10 @@ def test_it_opens_while_the_outage_lasts(left: Cluster) -> None:
     check_whole(left)
     assert left.json("ls", "unheard")[0]["state"] == "committed"
     unmounted.rename(left.dir / "archive")
-    check_persists(left)
+    # Until the cluster tries the archive again, `persist` answers with the last try's refusal.
+    wait_for("the drain", lambda: all(entry["state"] == "persisted"
+                                      for run in RUNS for entry in left.json("ls", run)))
+    check_whole(left)
 
 
 def test_its_versions_outlive_its_catalog(left: Cluster) -> None:
