@@ -26,8 +26,9 @@ def pytest_addoption(pluginmanager: pytest.PytestPluginManager) -> None:
     pluginmanager.register(deaths)
 
 
-def pytest_configure() -> None:
-    """Programs would inherit a signal that `nohup` or a shell's `&` has ignored, but inherit no handler."""
+def pytest_configure(config: pytest.Config) -> None:
+    config.addinivalue_line("markers", "usual_waits: the nodes' recoveries wait as long as a user's do")
+    # Programs would inherit a signal that `nohup` or a shell's `&` has ignored, but inherit no handler.
     for number in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:
         if signal.getsignal(number) == signal.SIG_IGN:
             signal.signal(number, lambda *_: None)
@@ -54,6 +55,14 @@ def clean_up(cluster: Cluster) -> list[str]:
         if entry.name != "logs":
             shutil.rmtree(entry, ignore_errors=True)
     return cluster.crashes()
+
+
+@pytest.fixture(autouse=True)
+def short_waits(request: pytest.FixtureRequest, monkeypatch: pytest.MonkeyPatch) -> None:
+    """A recovery waits for an old catalog to object. Tests in which one may are marked `usual_waits`."""
+    if not request.node.get_closest_marker("usual_waits"):
+        monkeypatch.setenv("CAIRN_VETO_WAIT", "500ms")
+        monkeypatch.setenv("CAIRN_CATALOG_WAIT", "8s")
 
 
 @pytest.fixture

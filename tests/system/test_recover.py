@@ -5,8 +5,8 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (LARGE, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check, commit,
-                     content, digests, drain_held, fail, info, job_of, keep_unpersisted, newest,
+from support import (INVALID, LARGE, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, begin_and_put, check,
+                     commit, content, digests, drain_held, fail, info, job_of, keep_unpersisted, newest,
                      node_statuses, put, shard_files, stopped, succeed)
 
 
@@ -17,6 +17,7 @@ def test_recover_does_nothing_to_a_sound_cluster(cluster: Cluster) -> None:
         check(cluster, "r", 1, MiB)
 
 
+@pytest.mark.usual_waits
 def test_recover_does_not_replace_a_catalog_that_may_be_running(start: Start) -> None:
     cluster = start("--nodes", 8, "--capacity", "256MiB")
     with drain_held(cluster):
@@ -68,6 +69,7 @@ def test_the_archive_alone_rebuilds_a_cluster_of_another_size(cluster: Cluster, 
     cluster.wait_healthy()
 
 
+@pytest.mark.usual_waits
 def test_an_old_cluster_that_is_still_alive_cannot_damage_the_archive(start: Start, tmp_path: Path) -> None:
     flags = ("--nodes", 4, "--capacity", "768MiB", "--archive")
     mount = tmp_path / "mount"
@@ -234,6 +236,7 @@ def test_a_disk_from_before_the_recovery_brings_nothing_back(cluster: Cluster) -
     check(cluster, "r", 1, 9 * MiB + 1)
 
 
+@pytest.mark.usual_waits
 def test_recover_reports_a_new_catalog_though_its_node_dies(start: Start) -> None:
     cluster = start("--nodes", 6, "--capacity", "256MiB", "--archive-latency", "100ms")
     put(cluster, "r", 1, 1000)
@@ -247,3 +250,12 @@ def test_recover_reports_a_new_catalog_though_its_node_dies(start: Start) -> Non
     cluster.start_node(0)
     done = recovery.finish()
     assert "Rebuilt the catalog" in done.text and "cairn retain" in done.err
+
+
+@pytest.mark.parametrize("variable, value", [("CAIRN_VETO_WAIT", "0"), ("CAIRN_CATALOG_WAIT", "soon")])
+def test_a_node_refuses_a_wait_that_is_none(start: Start, variable: str, value: str) -> None:
+    cluster = start("--nodes", 4, "--capacity", "64MiB")
+    cluster.stop(0)
+    cluster.env[variable] = value
+    assert f"{variable} is" in cluster.run("node", "--node", 0, "--config", cluster.dir / "cluster.toml",
+                                           code=INVALID).err

@@ -2,6 +2,7 @@
 
 from pathlib import Path
 
+import pytest
 from faults.cluster import Cluster, wait_for
 from support import KiB, REFUSED, Start, check, keep_unpersisted, newest, put, stopped
 
@@ -31,6 +32,7 @@ def with_unpersisted_version(start: Start, archive: Path) -> Cluster:
     return cluster
 
 
+@pytest.mark.usual_waits
 def test_a_cluster_that_serves_from_the_archive_is_not_replaced(start: Start, tmp_path: Path) -> None:
     cluster = with_unpersisted_version(start, tmp_path / "archive")
     trial = start("--nodes", 4, *SMALL, "--archive", tmp_path / "archive")
@@ -40,6 +42,7 @@ def test_a_cluster_that_serves_from_the_archive_is_not_replaced(start: Start, tm
     check(cluster, "r", 2, KiB)
 
 
+@pytest.mark.usual_waits
 def test_a_member_vetoes_for_a_coordinator_without_the_archive(start: Start, tmp_path: Path) -> None:
     archive = tmp_path / "archive"
     cluster = start("--nodes", 4, *SMALL, "--archive", archive)
@@ -59,6 +62,7 @@ def test_a_member_vetoes_for_a_coordinator_without_the_archive(start: Start, tmp
     assert reservation.with_suffix(".verdict").read_text() == "void\n"
 
 
+@pytest.mark.usual_waits
 def test_a_cluster_that_slept_through_a_trial_keeps_its_versions(start: Start, tmp_path: Path) -> None:
     cluster = with_unpersisted_version(start, tmp_path / "archive")
     put(cluster, "both", 1, KiB)

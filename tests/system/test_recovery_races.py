@@ -10,6 +10,7 @@ import pytest
 from faults.cluster import Cluster, Command, wait_for
 from support import KiB, REFUSED, UNAVAILABLE, MiB, Start, check, content, newest, put, stopped
 
+pytestmark = pytest.mark.usual_waits
 MEMBERS, SPARES = (0, 1, 2, 3, 4), (5, 6, 7)
 SLOW_ARCHIVE = ("--capacity", "256MiB", "--archive-rate", "100kB/s", "--archive-latency", "200ms")
 

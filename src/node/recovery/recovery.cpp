@@ -20,17 +20,14 @@ namespace {
 
 namespace query = commit::query;
 
-// Long enough for a failover, a rejoin and a restart, so that a catalog which would come back is not
-// replaced.
-constexpr Millis catalog_wait = 20s;
+constexpr Millis query_wait = 20s;
 constexpr Millis probe_wait = 500ms;
 constexpr Millis founding_wait = 10min;
 // A node that is named as stopped may start, and serve unseen until the number is reserved.
 constexpr Millis names_last = 30s;
 constexpr Millis guard_period = 3s;
-// From a reservation to its verdict, so that a cluster which serves from this archive can make it void.
-constexpr Millis veto_wait = 10s;
-constexpr int veto_requests = 24;  ///< It waits for as many of the archive's round trips besides.
+constexpr Millis guard_wait = 10s;
+constexpr int veto_requests = 24;  ///< The wait for a veto grows by so many of the archive's round trips.
 constexpr std::string_view catalog_stake = "all that they have, or may still be acknowledging";
 
 /// Throws Refused if only a later release can read the records, which are then not lost.
@@ -139,7 +136,7 @@ void Recoveries::guard() {
   next_guard_ = Instant::max();
   guard_thread_.run([this, own = static_cast<Incarnation>(contact.coordinator.term >> 32)] {
     (void)attempt([&] {
-      const archive::Patience patience{veto_wait, node_.stop()};
+      const archive::Patience patience{guard_wait, node_.stop()};
       const Incarnation reserved = archive::list_incarnations(*node_.archive, patience).reserved;
       if (reserved <= std::max(own, settled_) || !archive_.names_cluster(patience) ||
           !catalog_answers(node_.stop()))
@@ -160,7 +157,7 @@ bool Recoveries::catalog_answers(const std::stop_token& stop) {
 // A pause of this node does not count towards the wait.
 bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
   bool checked = false;
-  for (Millis waited = 0ms; waited < std::max(catalog_wait, least_wait);) {
+  for (Millis waited = 0ms; waited < std::max(waits_.catalog, least_wait);) {
     const Instant begun = Clock::now();
     checked = checked || check_format(catalog_, stop);
     sleep_for(20ms, stop);
@@ -174,7 +171,7 @@ bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
 bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
   check_log(*node_.archive, stop);
   check_lineage(node_, catalog_, stop);
-  if (!is_lost(veto_wait + veto_requests * round_trip(*node_.archive, next, stop), stop)) return false;
+  if (!is_lost(waits_.veto + veto_requests * round_trip(*node_.archive, next, stop), stop)) return false;
   call_roll(node_.links(), stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;
   catalog::Records records = first_records(catalog_.adopt(next, std::move(stopped), stop));
@@ -255,7 +252,7 @@ void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_
 
   // The command's own file may not list them, and they cannot check its credential.
   client::admit_blank_folders(node_.links());
-  const client::Patience patience{catalog_wait, stop};
+  const client::Patience patience{query_wait, stop};
   lose_unreadable(node_, request.stopped, request.disks_gone, patience, done_.lost);
   const commit::Health health = node_.session.ask(query::Health{.losses = true}, patience).health;
   report.kept_versions = health.readable_versions;

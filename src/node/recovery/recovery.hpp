@@ -5,6 +5,7 @@
 #include "node/hosts/relay_host.hpp"
 #include "node/identity/own_archive.hpp"
 #include "node/recovery/folder_mounts.hpp"
+#include "node/recovery/waits.hpp"
 
 namespace cairn::node {
 
@@ -33,6 +34,7 @@ class Recoveries {
   catalog::Catalog& catalog_;
   const RelayHost& relay_;
   FolderMounts& mounts_;
+  const RecoveryWaits waits_ = RecoveryWaits::from_environment();
 
   std::mutex mutex_;
   std::map<std::uint64_t, std::stop_source> commands_;  ///< By connection.
