@@ -1,7 +1,10 @@
 // What counts against an archive quota, and what `reuse` may add to it.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "commit/ledger/stored_bytes.hpp"
+#include "commit/protocol/needs.hpp"
 #include "commit/versions/quotas.hpp"
 #include "unit/commit/samples.hpp"
 
@@ -123,6 +126,41 @@ TEST_F(ArchiveQuota, CountsAnUnfitVersionThatIsPinned) {
   ASSERT_TRUE(ask(query::Mark{txn_of(2), {.pinned = true}}).status.ok());
   save(5);
   EXPECT_NE(state_of(5), State::committed);
+}
+
+// No check of packs ends, so a save that waited for the rule's prunes would wait for ever.
+TEST_F(ArchiveQuota, AwaitsNoPruneOfVersionsThatARestartNeeds) {
+  for (VersionId id = 1; id <= 5; ++id) {
+    Record record = persisted(id, MiB);
+    if (id == 5) record.attributes = PackedAttributes({{needs_attribute, encode_needs({2})}});
+    ledger.save(record);
+  }
+  keep_three_in(4 * MiB);
+  const PruneReport plan = ask(query::PlanPrune{"run", rule}).prune;
+  EXPECT_EQ(plan.pruned, std::vector<VersionId>{1});
+  ASSERT_EQ(plan.spared.size(), 1);
+  EXPECT_NE(plan.spared[0].second.find("--self-contained"), std::string::npos);
+  EXPECT_EQ(ask(query::Remove{"run", 2, txn_of(2)}).status.code, Errc::refused);
+  Report writer = writer_of(6, 6);
+  writer.writing->options.history = History::trust;
+  report(0, writer);
+  settle();
+  EXPECT_EQ(verdicts.at(6).ending.code, Errc::buffer_full);
+}
+
+TEST(Needs, AListNamesAtLeastItsVersionsAndStaysShort) {
+  std::mt19937 dice(1);
+  for (int round = 0; round < 200; ++round) {
+    std::set<VersionId> versions;
+    for (int count = 1 + round * 3; count > 0; --count) versions.insert(dice() % 900);
+    const std::string text = encode_needs(versions);
+    std::set<VersionId> named;
+    for (const auto& [first, last] : decode_needs(text)) {
+      for (VersionId id = first; id <= last; ++id) named.insert(id);
+    }
+    EXPECT_LT(text.size(), KiB);
+    EXPECT_TRUE(versions.size() < 100 ? named == versions : std::ranges::includes(named, versions)) << text;
+  }
 }
 
 TEST_F(ArchiveQuota, CountsALostVersionOnlyOnceItIsBack) {
