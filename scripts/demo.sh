@@ -116,14 +116,14 @@ fresh big 64
 for ((version = 7; ; ++version)); do
   ((version < 16)) || die "the buffer took more than its capacity"
   code=0
-  cairn put star "$version" all=big --when-full refuse >said 2>&1 || code=$?
+  cairn put star "$version" all=big --ranks 1 --when-full refuse >said 2>&1 || code=$?
   ((code == 0)) || break
 done
 ((code == 5)) || die "version $version exited with $code: $(cat said)"
 say "version $version, whose writer would not wait, is refused: $(cat said)"
 last=$((version + 1))
 fresh last 96
-cairn put star "$last" all=last >/dev/null &
+cairn put star "$last" all=last --ranks 1 >/dev/null &
 writer=$!
 await "version $last to open" is_open "$last"
 sleep 3

@@ -96,7 +96,7 @@ def main() -> None:
     Path("tree/level").mkdir(parents=True)
     Path("tree/level/density").touch()
     cairn("save", "tab-plain", "4711", "tree")
-    cairn("put", ODD, "1")
+    cairn("put", ODD, "1", "--ranks", "1")
     check_help()
     for argv, setup in SHELLS.values():
         check_shell(argv, setup)

@@ -10,7 +10,7 @@ read -ra flags < <(pkg-config --cflags --libs cairn-fortran)
 gfortran "$SOURCE"/tests/installed/fortran/{checks,recovery}.f90 "${flags[@]}" -o from-fortran
 
 cairn up cluster --nodes 4 --capacity 256MiB
-cairn put kept 1 --command 'text=echo persisted'
+cairn put kept 1 --command 'text=echo persisted' --ranks 1
 cairn persist kept 1
 for program in from-c from-fortran; do
   echo "== $program"

@@ -1,5 +1,6 @@
 """Fixtures that give a test clusters of its own. Programs come from $CAIRN_BUILD/bin."""
 
+import os
 import re
 import shlex
 import shutil
@@ -13,6 +14,8 @@ from typing import Any
 import pytest
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
+
+os.environ["CAIRN_RANKS"] = "1"  # The lone commands of these tests have whole versions.
 
 pytest.register_assert_rewrite("purges", "support")
 

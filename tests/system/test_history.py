@@ -124,13 +124,6 @@ def test_two_copies_of_a_script_with_one_token_are_two_jobs(shared: Cluster, run
         second.refused(step, "--job", "same")
 
 
-def test_only_a_taken_id_is_blamed_on_missing_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:
-    first, forgetful = (BatchJob(shared, run, tmp_path, 0) for _ in range(2))
-    first.save(100)
-    assert "--ranks" not in forgetful.refused(100)
-    assert "--ranks" in first.call("save", run, 1, first.folder, code=REFUSED)
-
-
 def test_not_every_rank_need_know_the_batch_job(shared: Cluster, run: str, tmp_path: Path) -> None:
     job = BatchJob(shared, run, tmp_path, 101, tasks=0)
     put = ("put", run, "next", "--step", 100, "--ranks", 2, "--job", "launch")

@@ -135,10 +135,3 @@ def test_an_old_token_restarts_from_no_older_version(shared: Cluster, run: str, 
     assert shared.run("restore", run, "restart", tmp_path, "--job", "same", "--take-over").text == "2\n"
     with job_of(shared, run, 2, "other") as job:
         assert [opened["version"] for opened in succeed(job.step("restart"))] == [2, 2]
-
-
-def test_a_second_unmarked_process_is_told_of_ranks(shared: Cluster, run: str, tmp_path: Path) -> None:
-    write(tmp_path, {"f": 10})
-    shared.run("put", run, 1, f"part-0={tmp_path}/f")
-    assert "--ranks N" in shared.run("put", run, 1, f"part-1={tmp_path}/f", code=REFUSED).err
-    assert "--ranks" not in shared.run("save", run, 1, tmp_path, "--ranks", 1, code=REFUSED).err

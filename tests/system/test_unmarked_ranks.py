@@ -1,77 +1,47 @@
-"""Where a command may be one of several ranks that nothing marks, it must say how many there are."""
+"""A command that may have only a part of its version must say how many ranks there are."""
 
-import shlex
-import sys
 from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command
-from support import ABORTED, INVALID, NOT_FOUND, REFUSED, block, put, wait_state
-
-SERVER = """
-import os, subprocess, sys
-sys.exit(subprocess.call(["bash", "-c", sys.stdin.read()], env=os.environ | {"SSH_CONNECTION": "a 1 b 22"}))
-"""
+from support import INVALID, NOT_FOUND, block
+from trees import write
 
 
-def over_ssh(cluster: Cluster, command: str, code: int) -> str:
-    """Starts it as sshd would."""
-    env = {name: value for name, value in cluster.env.items() if not name.startswith("SSH_")}
-    server = Command([sys.executable, "-c", SERVER], env | {"PATH": f"{BIN}:{env['PATH']}"})
-    assert server.process.stdin
-    server.process.stdin.write(command.encode())
-    return server.finish(code).err
+def start(cluster: Cluster, *words: object, **variables: str) -> Command:
+    env = {name: value for name, value in cluster.env.items() if name != "CAIRN_RANKS"}
+    return Command([str(BIN / "cairn"), *map(str, words)], env | variables)
 
 
-@pytest.mark.parametrize("form", ["{}", "cd / && {}; exit $?", "timeout 600 {}"])
-@pytest.mark.parametrize("verb", ["put", "save"])
-def test_the_remote_command_of_ssh(shared: Cluster, run: str, tmp_path: Path, verb: str, form: str) -> None:
-    (tmp_path / "part").write_text("part")
-    command = f"cairn {verb} {run} 1 {f'part={tmp_path}/part' if verb == 'put' else tmp_path}"
-    assert "--ranks 1" in over_ssh(shared, form.format(command), INVALID)
-    over_ssh(shared, form.format(f"{command} --ranks 1"), 0)
+@pytest.mark.parametrize("verb, flags", [("put", ()), ("put", ("--job", "script")), ("put", ("--rank", 0)),
+                                         ("save", ("--per", "rank")), ("save", ("--per", "host")),
+                                         ("save", ("--rank", 0))])
+def test_no_part_commits_as_the_whole(shared: Cluster, run: str, tmp_path: Path, verb: str,
+                                      flags: tuple[object, ...]) -> None:
+    part = block(shared, "part", b"part") if verb == "put" else write(tmp_path, {"part": b"part"})
+    assert "--ranks 1" in start(shared, verb, run, 1, part, *flags).finish(INVALID).err
+    shared.run("ls", run, code=NOT_FOUND)
+    start(shared, verb, run, 1, part, *flags, "--ranks", 1).finish()
 
 
-def test_one_that_outlives_its_shell(shared: Cluster, run: str) -> None:
-    command = f"cairn put {run} 1 {shlex.quote(block(shared, 'part', b'part'))}"
-    orphan = f"(while [ -e /proc/$$ ]; do sleep 0.1; done; exec {command}) &"
-    assert "--ranks 1" in over_ssh(shared, orphan, 0)
-
-
-def test_a_script_under_ssh_is_a_whole_job(shared: Cluster, run: str, tmp_path: Path) -> None:
-    (tmp_path / "job.sh").write_text(f"cairn put {run} 1 {shlex.quote(block(shared, 'all', b'all'))}\nexit\n")
-    over_ssh(shared, f"sh {tmp_path}/job.sh", 0)
+def test_a_folder_is_a_whole_version(shared: Cluster, run: str, tmp_path: Path) -> None:
+    start(shared, "save", run, 1, write(tmp_path, {"all": b"all"})).finish()
     assert shared.run("get", run, 1, "all").out == b"all"
 
 
-def start_slow_put(cluster: Cluster, run: str, *words: object) -> Command:
-    """It ends with `finish`."""
-    command = cluster.spawn("put", run, *words, "part-0=-", "--allow-pipe", "--deadline", "10m")
-    wait_state(cluster, run, 1, "open")
-    return command
+def test_the_environment_may_give_the_count(shared: Cluster, run: str) -> None:
+    start(shared, "put", run, 1, block(shared, "all", b"all"), CAIRN_RANKS="1").finish()
+    ranks = [start(shared, "put", run, 2, block(shared, f"part-{rank}", b"part"), "--rank", rank,
+                   "--job", "j", CAIRN_RANKS="2") for rank in (0, 1)]
+    for rank in ranks:
+        rank.finish()
+    assert [entry["key"] for entry in shared.json("ls", run, 2)] == ["part-0", "part-1"]
+    for count in "0", "many":
+        assert "CAIRN_RANKS" in start(shared, "put", run, 3, CAIRN_RANKS=count).finish(INVALID).err
 
 
-@pytest.mark.parametrize("words", [(1,), ("next", "--step", 5, "--history", "trust"),
-                                   ("next", "--step", 5, "--job", "script"), (1, "--job", "script"),
-                                   (1, "--take-over")])
-def test_lone_writers_of_one_version(shared: Cluster, run: str, words: tuple[object, ...]) -> None:
-    first = start_slow_put(shared, run, *words)
-    part = "put", run, *words, block(shared, "part-1", b"part")
-    assert "--ranks 1" in shared.run(*part, code=INVALID).err
-    assert "--ranks 1" in first.finish(INVALID).err
-    shared.run(*part, code=INVALID)
-    shared.run("newest", run, code=NOT_FOUND)
-    shared.run(*part, "--ranks", 1, "--attempt", 1)
-
-
-@pytest.mark.parametrize("flags", [("--ranks", 1), ("--job", "its-own")])
-def test_a_whole_job_goes_on_beside_a_stray_put(shared: Cluster, run: str, flags: tuple[object, ...]) -> None:
-    first = start_slow_put(shared, run, 1, *flags)
-    put(shared, run, 1, 10, code=REFUSED)
-    first.finish()
-
-
-def test_a_put_that_hangs_can_be_taken_over(shared: Cluster, run: str) -> None:
-    first = start_slow_put(shared, run, 1)
-    put(shared, run, 1, 10, "--take-over")
-    first.finish(ABORTED)
+def test_a_count_of_one_in_the_environment_hides_no_ranks(shared: Cluster, run: str) -> None:
+    put = "put", run, 1, block(shared, "part", b"part")
+    start(shared, *put, CAIRN_RANKS="1", PALS_RANKID="0").finish(INVALID)
+    start(shared, *put, "--rank", 0, CAIRN_RANKS="1").finish(INVALID)
+    shared.run("ls", run, code=NOT_FOUND)

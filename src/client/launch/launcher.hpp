@@ -40,9 +40,6 @@ std::optional<Launch> find_launch(const std::vector<Process>& lineage);
 /// none. It can repeat, since a scheduler that is set up again counts its jobs afresh.
 std::string batch_job();
 
-/// Whether this process, `cairn VERB`, is spelled out in the command that ssh has run on this host.
-bool is_remote_command(const std::string& verb);
-
 /// Gives a participant with no count of ranks the count 1. Throws Invalid if it may be one of several.
 Participant with_rank_count(Participant me);
 
