@@ -51,7 +51,7 @@ fresh() { head -c "$2M" /dev/urandom >"$1"; }
 holds() { cairn get star "$1" "$2" | cmp -s - "$3" || die "$2 of version $1 is not what was written"; }
 state_of() { cairn ls star | awk -v id="$1" '$1 == id { print $2 }'; }
 is_open() { [[ $(state_of "$1") == open ]]; }
-is_healthy() { cairn status --json | grep -q '"healthy": *true'; }
+is_healthy() { cairn status --json | grep -q '"buffer_healthy": *true'; }
 archive_bytes_read() { cairn status --json | tr -d ' \n' | sed 's/.*"archive":{[^}]*"bytes_read":\([0-9]*\).*/\1/'; }
 
 # checkpoint VERSION MEBIBYTES: four ranks write a block each, which stays in the file VERSION.RANK.
@@ -108,8 +108,8 @@ checkpoint 6 8
 holds_checkpoint 6
 say "version 6 commits on the five that are left"
 expect 0 cairn up cluster
-await "the cluster to heal" is_healthy
-say "node 2 is back, and the cluster is healthy"
+await "the buffer to heal" is_healthy
+say "node 2 is back, and the buffer is healthy"
 
 scene "4. The archive is still paused, so the buffer fills."
 fresh big 64

@@ -23,7 +23,17 @@ for dimensions in 1 2 3; do
 done
 for one in "${checks[@]}"; do wait "$one"; done
 
+echo "== The guide's example compiles"
+{
+  printf '#include <%s>\n' AMReX_AmrCore.H AMReX_Particles.H cairn/amrex.hpp cairn/amrex_particles.hpp
+  echo 'struct Solver : amrex::AmrCore {'
+  echo 'void example(cairn::Run run, std::uint64_t step, amrex::ParticleContainer<1, 1>& tracers) {'
+  PYTHONPATH=$SOURCE/tools /usr/bin/python3 -Bc 'import sys, pathlib, faults.pages
+print(faults.pages.block_with(pathlib.Path(sys.argv[1]), "cairn::amr::save_particles"))' "$SOURCE/docs/guides/amrex.md"
+  echo '}};'
+} | "${CXX:-g++}" -std=c++20 -fsyntax-only -fopenmp -DAMREX_SPACEDIM=3 -isystem "$amrex/include" "${flags[@]}" -x c++ -
+
 export PYTHONDONTWRITEBYTECODE=1 MPLCONFIGDIR=$PWD XDG_CONFIG_HOME=$PWD OMP_NUM_THREADS=1
 /usr/bin/python3 -m pip install --no-index --no-deps --target . --find-links "${CAIRN_BUILD:-$SOURCE/build}" cairn
 cp "$SOURCE/tests/installed/amrex_yt.py" .
-/usr/bin/python3 -m pytest amrex_yt.py
+PYTHONPATH=$SOURCE/tools /usr/bin/python3 -m pytest amrex_yt.py

@@ -1,10 +1,13 @@
 """yt on the versions that amrex_plot_test.cpp has saved, and on its plotfiles of the same states."""
 
+import os
 import pickle
+from pathlib import Path
 from typing import Any
 
 import numpy as np
 import pytest
+from faults.pages import block_with
 from yt.frontends.boxlib.api import AMReXDataset
 
 import cairn.yt
@@ -18,6 +21,13 @@ def both(dimensions: int, number: int = 1) -> tuple[Any, Any]:
 def assert_close(ours: Any, theirs: Any) -> None:
     assert str(ours.units) == str(theirs.units) and theirs.size > 0
     np.testing.assert_allclose(ours.d, theirs.d, rtol=1e-13)
+
+
+def test_the_guides_example() -> None:
+    code = block_with(Path(os.environ["SOURCE"], "docs/guides/analysis.md"), "cairn.yt.load")
+    names: dict[str, Any] = {}
+    exec(code.replace("supernova", "amrex-3d-TheMeshComesBack"), names)
+    assert_close(*(ds.all_data().sum(("gas", "mass")) for ds in (names["ds"], both(3)[1])))
 
 
 def test_one_spherical_dimension_fills_a_ball() -> None:

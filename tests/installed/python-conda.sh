@@ -12,4 +12,4 @@ fi
 cp -r "$SOURCE/tests/installed/conda" "$SOURCE/tests/python" .
 # The second needs conda's C++ runtime, so the first must not have loaded the system's.
 MPLCONFIGDIR=$PWD "$python" -c 'import cairn, matplotlib.pyplot'
-PATH=$(dirname "$python"):$PATH PYTHONPATH=$PWD "$python" -m pytest conda python/test_{xarray,export}.py
+PATH=$(dirname "$python"):$PATH PYTHONPATH=$PWD:$SOURCE/tools "$python" -m pytest conda python/test_{xarray,export}.py

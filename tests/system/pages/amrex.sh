@@ -1,0 +1,2 @@
+# shellcheck shell=bash
+elsewhere 'cairn::amr::save_particles' amrex.sh

@@ -1,0 +1,2 @@
+# shellcheck shell=bash
+compile 'commit_async' 'extern std::vector<double> density; bool compute(std::uint64_t);'
