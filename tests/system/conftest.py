@@ -20,6 +20,7 @@ os.environ["CAIRN_RANKS"] = "1"  # The lone commands of these tests have whole v
 pytest.register_assert_rewrite("purges", "support")
 
 import deaths  # noqa: E402
+import places  # noqa: E402
 import queue_order  # noqa: E402
 from faults.cluster import Cluster  # noqa: E402
 
@@ -27,6 +28,7 @@ from faults.cluster import Cluster  # noqa: E402
 def pytest_addoption(pluginmanager: pytest.PytestPluginManager) -> None:
     pluginmanager.register(queue_order)
     pluginmanager.register(deaths)
+    pluginmanager.register(places)
 
 
 def pytest_configure(config: pytest.Config) -> None:
@@ -47,6 +49,14 @@ def pytest_runtest_logreport(report: pytest.TestReport) -> None:
     if report.failed:
         cause = re.findall(r"(?m)^[>E] .*", report.longreprtext)[:6]
         print(f"\nJust failed: {report.nodeid}", *cause, sep="\n", flush=True)
+
+
+def pytest_exception_interact(node: pytest.Item) -> None:
+    """A report shows only the end of each log, and later runs of pytest delete this one's folders."""
+    if kept := os.environ.get("CAIRN_FAILED_LOGS"):
+        for logs in (cluster.dir / "logs" for cluster in Cluster.open if (cluster.dir / "logs").is_dir()):
+            target = Path(kept, re.sub(r"\W", "-", node.name)[:200], logs.parent.name)
+            shutil.copytree(logs, target, dirs_exist_ok=True)
 
 
 def clean_up(cluster: Cluster) -> list[str]:
