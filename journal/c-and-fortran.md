@@ -104,6 +104,37 @@ for an assumed-size `u(4, *)` too. Its tree dumps show the two descriptors equal
 
 A generic name cannot hold both kinds of procedure, so a caller's own assumed-rank argument now needs `select rank`.
 
+## Components by pointer
+
+A function that returns `cells%energy` as a pointer gave `cairn_put_box` the neighbouring components, with no error. These are the words of
+gfortran 12's descriptors, as a C function printed them. The stack was first filled with 777.
+
+| The argument is declared | Function's pointer: span | `a = pack(...)`: span | `x(6:4)`: upper bound | `u(*)`: upper bound |
+|---|---|---|---|---|
+| `real(8) :: v(..)`, also as `type(*)` or `asynchronous` | 24 | 8 | -1 | -1 |
+| `class(*) :: v(..)` | 24 | 777 | -1 | -1 |
+| `real(8) :: v(:)`, also as `class(*)`, `volatile` or `optional` | 24 | 777 | -1 | Does not compile |
+| Either with `bind(c)`: the stride in bytes | 24 | **777** | -1 | -1, or does not compile |
+
+So each interface confuses two cases. `bind(c)`, which had looked like the clean way, would give a packed array wrong cells.
+
+| Option | What goes wrong |
+|---|---|
+| Assumed rank, refusing -1 | A rank with no rows stops the job |
+| Assumed rank, taking -1 for empty | `u(nx, *)` is left out of the version in silence. Before, it did not compile |
+| Assumed shape, refusing every span above the element's size | `ids = pack(...)`, which particle codes do, is refused by what the stack held |
+| **The same, unless the data starts a block of `malloc` of just the array's size** | Chosen. See below |
+
+An allocatable array is always such a block, and structures that hold the values as a component need a larger one. The word before the data has
+the block's size in glibc. It is read with `process_vm_readv`, as `malloc_usable_size` may crash on an address that starts no block.
+
+Two cases remain. Under another allocator the packed array may be refused, and the message says to pass `a(:)`. And the first component of a few structures
+of under 48 bytes in all fits the block that the bare values would get, so both programs make the same call on the same memory.
+
+Within a procedure of assumed shape the span cannot be reached, so the calls go through procedure pointers to bodies of assumed rank. External bodies
+would have needed no pointers, but gfortran compares them with their interfaces, also when those are declared by `procedure(...)` or reached by `entry`.
+Compiling the module takes 22 s. Other compilers get the bodies directly.
+
 ## Rules that the user's manual leaves out
 
 `cairn_put`, `cairn_put_borrowed` and `cairn_get` are macros that see the type of the numbers that their pointer points to. A put

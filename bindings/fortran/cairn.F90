@@ -10,7 +10,6 @@
 #include "parts/support.f90"
 #include "parts/values.f90"
 #include "parts/memory.f90"
-#include "parts/cluster.f90"
 #include "parts/versions.f90"
 #include "parts/retention.f90"
 #include "parts/writing.f90"
@@ -19,7 +18,9 @@
 #include "parts/regions.f90"
 #include "parts/series.f90"
 #include "parts/devices.f90"
+#include "parts/shaped.F90"
 #include "parts/kinds.F90"
+#include "parts/cluster.f90"
 
 module cairn
   use cairn_constants
@@ -39,7 +40,7 @@ module cairn
   use cairn_region_reads, only: cairn_open_array, cairn_read_many, cairn_history, cairn_regions, cairn_sample
   use cairn_series_reads
   use cairn_devices
-  use cairn_kinds
+  use cairn_kinds, only: cairn_put, cairn_put_borrowed, cairn_put_box, cairn_get, cairn_read, cairn_add
   implicit none
   public
 end module

@@ -1,5 +1,6 @@
 ! Connecting, and what concerns the whole cluster.
 module cairn_cluster
+  use cairn_kinds, only: prepare_boxes
   use cairn_values
   implicit none
   private
@@ -51,6 +52,7 @@ contains
     type(c_store_options) :: options
     integer :: code
 
+    call prepare_boxes()
     call cairn_close(store)
     code = cairn_ok
     allocate (config_text, source=c_text(config))

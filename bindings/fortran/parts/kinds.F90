@@ -3,6 +3,8 @@
 #if defined(__GFC_REAL_16__) && !defined(CAIRN_REAL128)
 #define CAIRN_REAL128
 #endif
+! Lets gfortran's preprocessor join names.
+#define SAME(text) text
 
 module cairn_of_int8
 #define ELEMENT integer(int8)
@@ -128,24 +130,78 @@ module cairn_of_logical64
 end module
 
 module cairn_kinds
-  use cairn_of_int8
-  use cairn_of_int16
-  use cairn_of_int32
-  use cairn_of_int64
-  use cairn_of_real32
-  use cairn_of_real64
-  use cairn_of_complex32
-  use cairn_of_complex64
-  use cairn_of_logical
-  use cairn_of_bool
-  use cairn_of_character
-  use cairn_of_real128
-  use cairn_of_complex128
-  use cairn_of_real80
-  use cairn_of_complex80
-  use cairn_of_int128
-  use cairn_of_logical16
-  use cairn_of_logical64
+  use cairn_of_int8, for_int8 => prepare_boxes
+  use cairn_of_int16, for_int16 => prepare_boxes
+  use cairn_of_int32, for_int32 => prepare_boxes
+  use cairn_of_int64, for_int64 => prepare_boxes
+  use cairn_of_real32, for_real32 => prepare_boxes
+  use cairn_of_real64, for_real64 => prepare_boxes
+  use cairn_of_complex32, for_complex32 => prepare_boxes
+  use cairn_of_complex64, for_complex64 => prepare_boxes
+  use cairn_of_logical, for_logical => prepare_boxes
+  use cairn_of_bool, for_bool => prepare_boxes
+  use cairn_of_character, for_character => prepare_boxes
+#ifdef CAIRN_REAL128
+  use cairn_of_real128, for_real128 => prepare_boxes
+#endif
+#ifdef CAIRN_REAL128
+  use cairn_of_complex128, for_complex128 => prepare_boxes
+#endif
+#ifdef __GFC_REAL_10__
+  use cairn_of_real80, for_real80 => prepare_boxes
+#endif
+#ifdef __GFC_REAL_10__
+  use cairn_of_complex80, for_complex80 => prepare_boxes
+#endif
+#ifdef __GFC_INT_16__
+  use cairn_of_int128, for_int128 => prepare_boxes
+#endif
+#ifdef __GFORTRAN__
+  use cairn_of_logical16, for_logical16 => prepare_boxes
+#endif
+#ifdef __GFORTRAN__
+  use cairn_of_logical64, for_logical64 => prepare_boxes
+#endif
   implicit none
-  public
+  private
+  public :: cairn_put, cairn_put_borrowed, cairn_put_box, cairn_get, cairn_read, cairn_add, prepare_boxes
+
+contains
+
+  !> See ranks.F90.
+  subroutine prepare_boxes()
+    call for_int8()
+    call for_int16()
+    call for_int32()
+    call for_int64()
+    call for_real32()
+    call for_real64()
+    call for_complex32()
+    call for_complex64()
+    call for_logical()
+    call for_bool()
+    call for_character()
+#ifdef CAIRN_REAL128
+    call for_real128()
+#endif
+#ifdef CAIRN_REAL128
+    call for_complex128()
+#endif
+#ifdef __GFC_REAL_10__
+    call for_real80()
+#endif
+#ifdef __GFC_REAL_10__
+    call for_complex80()
+#endif
+#ifdef __GFC_INT_16__
+    call for_int128()
+#endif
+#ifdef __GFORTRAN__
+    call for_logical16()
+#endif
+#ifdef __GFORTRAN__
+    call for_logical64()
+#endif
+  end subroutine
+
 end module

@@ -4,6 +4,9 @@ program arrays
   implicit none
   integer(int64), parameter :: far = 2_int64**40
   type(cairn_array) :: array
+  type cell
+    real(real64) :: density = -1, energy = -2, pressure = -3
+  end type
 
   call start('fortran-arrays')
   call write_boxes()
@@ -11,6 +14,7 @@ program arrays
   call other_kinds()
   call on_a_base()
   call empty_shares()
+  call components()
 
 contains
 
@@ -46,6 +50,64 @@ contains
     call cairn_put_box(tx, 'bad', left, [1, 1], ghost=4, stat=stat, errmsg=message)
     call failed(cairn_invalid, 'that many ghost cells')
     call commit_and_open()
+  end subroutine
+
+  function component_of(cells, first) result(values)
+    type(cell), target, intent(in) :: cells(:)
+    logical, intent(in) :: first
+    real(real64), pointer :: values(:)
+    values => cells%energy
+    if (first) values => cells%density
+  end function
+
+  !> Leaves what looks like the size of a structure where the next call has its variables.
+  subroutine soil_the_stack()
+    integer(int64), volatile :: words(500)
+    words = 24
+  end subroutine
+
+  subroutine put_chosen(name, values)
+    character(*), intent(in) :: name
+    real(real64), intent(in) :: values(:)
+    real(real64), allocatable :: chosen(:)
+    chosen = pack(values, values > 0)
+    call cairn_put_box(tx, name, chosen, [1])
+  end subroutine
+
+  !> A function's pointer to a component is taken rightly or refused. An allocatable array is always taken.
+  subroutine components()
+    integer, parameter :: counts(*) = [2, 2, 3, 3, 6, 6, 1000, 1000, 50000, 50000]
+    type(cell), allocatable, target :: cells(:)
+    real(real64), allocatable :: wanted(:), got(:)
+    integer :: trial, i, put
+    logical :: first
+
+    do trial = 1, size(counts)
+      first = mod(trial, 2) == 0
+      wanted = [(10d0 * i, i=1, counts(trial))]
+      got = wanted
+      cells = [(cell(wanted(i), wanted(i)), i=1, size(wanted))]
+      call cairn_begin(run, 200 + trial, tx)
+      call soil_the_stack()
+      call put_chosen('chosen', wanted)
+      call cairn_put_box(tx, 'component', component_of(cells, first), [1], stat=put, errmsg=message)
+      call check(put == cairn_ok .or. index(message, 'component') > 0, 'the refusal names its cause')
+      call commit_and_open()
+      if (put == cairn_ok) then
+        call cairn_open_array(version, 'component', array)
+        call cairn_read(array, got, [1])
+        call check(all(got == wanted), 'a component was put')
+      end if
+      call cairn_open_array(version, 'chosen', array)
+      got = 0
+      call cairn_read(array, got, [1])
+      call check(all(got == wanted), 'the result of an intrinsic')
+      cells = cell()
+      call cairn_read(array, component_of(cells, first), [1], stat=stat)
+      if (stat /= cairn_ok) wanted = merge(-1, -2, first)
+      call check(all(merge(cells%density, cells%energy, first) == wanted), 'a component was read')
+      call check(all(cells%pressure == -3), 'the other components are untouched')
+    end do
   end subroutine
 
   !> The ranks after the last that has rows.
