@@ -24,9 +24,15 @@
 - **Tests.** `test_a_task_that_fails_leaves_the_gets_of_another`, `test_an_inner_block_that_fails_leaves_the_outer_ones_gets`, `test_a_get_starts_a_new_list_in_an_inner_block`.
 - **A regression, mended.** The get of a helper in no block outlived a failed inner block. It now belongs to the innermost block, if all are one party's (`test_an_inner_block_that_fails_drops_its_helpers_gets`).
 
-## Open
+## The rule that ended them
 
-While a task and its child both have blocks, a get after a failed wait starts no new list, so a fallback fails (`queue-keeps-a-failed-list-in-a-child-task`). That came with the second fix, and is loud where the old bug was silent.
+Two more bugs came from the one mark that a failure had been told. A failed wait in a thread with no block let the open block end with unfilled arrays. And while a task
+and its child both had blocks, a get after a failed wait started no new list.
 
-If a thread that is in no block has a failed wait, the one open block ends with no error and unfilled arrays (`queue-block-misses-a-failed-wait`).
-The attempt above cured that, and broke programs that hand the wait to an executor and catch its error. The queue sees the same calls in both.
+The queue sees the same calls whether that thread waits for the block's owner or for itself, so it no longer decides which. Each get now records whether its owner has heard
+of a failure. Only the owner's own wait counts, and only such gets are given up. A program that hands a block's wait to an executor and then falls back to other keys
+calls `clear` first; otherwise its next wait fails again, loudly.
+
+Outside blocks the list stays shared. A thread whose gets another has dropped there gets the failure from its next wait, where it used to get unfilled arrays.
+
+- **Tests.** `test_a_block_hears_of_a_wait_that_failed_in_another_thread`, `test_a_thread_in_no_block_hears_that_its_get_was_dropped`, `test_a_child_task_falls_back_to_another_key`.

@@ -111,6 +111,10 @@ def test_a_get_starts_a_new_list_whichever_thread_has_waited(run: cairn.Run, hel
     with save(run, a=noise(3)).queue() as queue:
         call("get", "absent")
         pytest.raises(cairn.NotFound, call, "wait")
+        if helped == "wait":  # The block cannot know that it has heard of that failure.
+            call("get", "a")
+            pytest.raises(cairn.NotFound, call, "wait")
+            queue.clear()
         call("get", "a")
         got, = call("wait")
     assert_same(got, noise(3))
@@ -156,3 +160,57 @@ def test_an_inner_block_that_fails_drops_its_helpers_gets(run: cairn.Run) -> Non
         queue.get("a")
         got, = queue.wait()
     assert_same(got, noise(3))
+
+
+@pytest.mark.parametrize("own_keys", [["absent"], []])
+def test_a_block_hears_of_a_wait_that_failed_in_another_thread(run: cairn.Run, own_keys: list[str]) -> None:
+    queue, out = save(run, a=noise(3)).queue(), np.zeros(3)
+    with ThreadPoolExecutor(1) as other, pytest.raises(cairn.NotFound, match="absent"), queue:
+        queue.get("a", out)
+        for key in own_keys:
+            other.submit(queue.get, key).result()
+        if not own_keys:
+            queue.get("absent")
+        assert isinstance(other.submit(queue.wait).exception(), cairn.NotFound)
+        other.submit(queue.get, "a").result()
+
+
+def test_a_thread_in_no_block_hears_that_its_get_was_dropped(run: cairn.Run) -> None:
+    queue = save(run, a=noise(3)).queue()
+    queue.get("a", np.zeros(3))
+    with ThreadPoolExecutor(1) as other:
+        other.submit(queue.get, "absent").result()
+        assert isinstance(other.submit(queue.wait).exception(), cairn.NotFound)
+        other.submit(queue.get, "a").result()
+        assert len(other.submit(queue.wait).result()) == 1
+    pytest.raises(cairn.NotFound, queue.wait)
+    assert queue.wait() == []
+
+
+def test_outside_blocks_a_helper_may_do_the_wait(run: cairn.Run) -> None:
+    queue = save(run, a=noise(3)).queue()
+    with ThreadPoolExecutor(1) as helper:
+        queue.get("absent")
+        assert isinstance(helper.submit(queue.wait).exception(), cairn.NotFound)
+        queue.get("a")
+        got, = helper.submit(queue.wait).result()
+    assert_same(got, noise(3))
+
+
+def test_a_child_task_falls_back_to_another_key(run: cairn.Run) -> None:
+    queue, out = save(run, a=noise(3), b=noise(4)).queue(), np.zeros(4)
+
+    async def child() -> None:
+        with queue:
+            queue.get("absent")
+            pytest.raises(cairn.NotFound, queue.wait)
+            queue.get("a")
+            assert_same(queue.wait()[-1], noise(3))
+
+    async def parent() -> None:
+        with queue:
+            queue.get("b", out)
+            await asyncio.gather(child())
+
+    asyncio.run(parent())
+    assert_same(out, noise(4))
