@@ -27,7 +27,8 @@ What went wrong on the way, all with xarray 2023.1:
 
 - Its adapter for lazy indices gave other rows than NumPy for a slice with a negative step. The backend now takes all but pointwise indices itself.
 - With `chunks=`, it asks for the time of a file of the run's name. Hence `cairn://`.
-- It fills a coordinate's labels in even if they are a range: 8 TiB for sparse bounds. Very long dimensions have none.
+- It fills a coordinate's labels in even if they are a range: 8 TiB for sparse bounds. Very long dimensions first had none, so `sel` counted
+  positions there and gave other cells. See [the later fixes](bugs/xarray-places.md).
 
 ## yt
 

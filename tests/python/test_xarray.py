@@ -1,6 +1,8 @@
 """A run in the real xarray and dask."""
 
 import pickle
+import shutil
+import subprocess
 from pathlib import Path
 from typing import Any
 
@@ -141,3 +143,86 @@ def test_a_result_pickles_without_this_package(run: cairn.Run) -> None:
     put(run, 0, (0,), u=[1.0, 2.0])
     pickled = pickle.dumps(xarray.open_dataset(run.name, engine="cairn").u.sum())
     assert b"cairn" not in pickled and pickle.loads(pickled) == 3
+
+
+@pytest.mark.parametrize("first", [0, -5])
+def test_a_very_long_axis_has_its_coordinates(run: cairn.Run, first: int) -> None:
+    with run.begin_next(step=0) as tx:
+        tx.put_box("id", (first,), np.arange(first, 10_000))
+        tx.put_box("id", (1 << 40,), [1 << 40])
+    ids = xarray.open_dataset(run, dims=["n"], fill_values={"id": -9}).id.sel(step=0)
+    assert type(ids.n.variable) is xarray.IndexVariable
+    assert ids.sel(n=slice(1000, 9000)).sel(n=1500).values == 1500
+    assert ids.sel(n=slice(10, 13)).values.tolist() == [10, 11, 12, 13]
+    assert ids.sel(n=1 << 40).values == 1 << 40
+
+
+def test_a_place_beyond_the_ends_is_an_error_without_coordinates_too(run: cairn.Run) -> None:
+    for step in range(3):
+        put(run, step, (0,), u=np.arange(5.0))
+    u = xarray.open_dataset(run, dims=["x"], cache=False).u.reset_coords(drop=True).drop_vars(["step", "x"])
+    choices: list[dict[str, Any]] = [{"step": -4}, {"step": 3}, {"x": [0, 5]}, {"x": [-6]}]
+    for choice in choices:
+        pytest.raises(IndexError, lambda: u.isel(choice).values)
+    pytest.raises(IndexError, lambda: u.isel(x=slice(1, 3)).isel(x=[2]).values)
+    assert u.isel(step=-3, x=[-5, 4]).values.tolist() == [0, 4]
+
+
+def test_a_long_series_of_integers_passes_over_another_mesh(run: cairn.Run) -> None:
+    for step in range(70):
+        if step == 30:
+            put(run, step, (0,), phase=np.full(2, -1, "i4"))
+        put(run, step, (0,), phase=np.full(8, step, "i4"))
+    assert xarray.open_dataset(run).phase[:, 5].values.tolist() == list(range(70))
+
+
+def test_unsorted_cells_are_fetched_once(run: cairn.Run) -> None:
+    field = noise(2_000_000, 4)
+    put(run, 0, (0, 0), t=field)
+    cells = np.random.default_rng(1).choice(len(field), 200)
+    cells = np.r_[cells, cells[:9]]
+    before = bytes_received()
+    np.testing.assert_equal(xarray.open_dataset(run).t[0, cells].values, field[cells])
+    assert bytes_received() - before < 2 * field.nbytes
+
+
+def test_an_ensemble_opens_by_its_plain_names(store: cairn.Store, run: cairn.Run) -> None:
+    names = [f"{run.name}/{member}" for member in range(2)]
+    for member, name in enumerate(names):
+        put(store.run(name), 0, (0,), u=[member])
+    if not hasattr(xarray, "DataTree"):  # Releases that old ask the file system about a plain name.
+        names = [f"cairn://{name}" for name in names]
+    for options in {}, {"decode_times": False}, {"decode_cf": False}:
+        ds = xarray.open_mfdataset(names, engine="cairn", combine="nested", concat_dim="member",
+                                   data_vars="all", coords="minimal", compat="override", **options)
+        assert ds.u.values.ravel().tolist() == [0, 1]
+
+
+def test_an_archive_that_was_made_again_opens(tmp_path: Path) -> None:
+    folder, archive = tmp_path / "cluster", tmp_path / "archive"
+    for trial in 1, 2:
+        try:
+            subprocess.run(["cairn", "up", folder, "--nodes", "4", "--capacity", "128MiB",
+                            "--archive", archive], check=True)
+            with cairn.connect(folder / "client.toml") as store:
+                store.run("sim").persist(put(store.run("sim"), 1, (0,), u=[trial]))
+        finally:
+            subprocess.run(["cairn", "down", folder], check=True)
+        assert xarray.open_dataset("sim", engine="cairn", archive=archive).u.values.tolist() == [[trial]]
+        shutil.rmtree(folder)
+        shutil.rmtree(archive)
+
+
+def test_random_choices_of_choices_pick_what_numpy_picks(run: cairn.Run) -> None:
+    put(run, 0, (0,), u=np.arange(9))
+    u = xarray.open_dataset(run, dims=["x"], cache=False).u.variable[0]
+    random = np.random.default_rng(7)
+    for _ in range(300):
+        got, wanted = u, np.arange(9)
+        for _ in range(3):
+            first, last = map(int, random.integers(-11, 11, 2))
+            choice: Any = slice(first, last, int(random.choice([-2, -1, 1, 3])))
+            if len(wanted) and random.random() < 0.4:
+                choice = random.integers(-len(wanted), len(wanted), 5)
+            got, wanted = got[choice], wanted[choice]
+        assert got.values.tolist() == wanted.tolist()

@@ -1,9 +1,10 @@
 """Handles pickle as where they came from: a path and names. The process that loads one has its own secret."""
 
 import os
+from collections.abc import Callable
 from dataclasses import astuple, dataclass
 from functools import lru_cache
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 from . import _native
 from ._errors import Lost
@@ -17,6 +18,7 @@ if TYPE_CHECKING:
     from ._version import Version
 
 KEPT_VERSIONS = 64
+_Result = TypeVar("_Result")
 
 
 @dataclass(frozen=True)
@@ -36,7 +38,15 @@ class Origin:
         return Store(_native.connect(*astuple(self)), self)
 
     def run(self, name: str) -> "Run":
-        return _shared_store(self, self.epoch()).run(name)
+        return self.use(lambda store: store.run(name))
+
+    def use(self, work: Callable[["Store"], _Result]) -> _Result:
+        """With a shared Store. One from before a loss says Lost for good, and is then replaced."""
+        try:
+            return work(_shared_store(self, self.epoch()))
+        except Lost:
+            _shared_store.cache_clear()
+            return work(_shared_store(self, self.epoch()))
 
     def epoch(self) -> tuple[int, int]:
         """Changes when connections can be shared no longer: with a fork, or a new configuration."""
@@ -57,7 +67,7 @@ class VersionOrigin:
         return VersionOrigin(store, run, info.version, (info.job, info.attempt, info.times.opened))
 
     def open(self) -> "Version":
-        version = self.store.run(self.run).open(self.id)
+        version = self.store.use(lambda store: store.run(self.run).open(self.id))
         if version._origin != self:
             raise Lost(f"version {self.id} of run {self.run!r} has been written anew since it was opened")
         return version

@@ -6,6 +6,7 @@ import warnings
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
+from functools import partial
 from math import prod
 from typing import Any, TypeVar
 
@@ -20,7 +21,7 @@ from ._errors import Invalid, NotFound
 from ._origin import KEPT_VERSIONS, VersionOrigin
 from ._run import Run
 from ._slicing import SCRATCH_BYTES
-from ._store import connect, open_archive
+from ._store import Store, connect, open_archive
 from ._tiles import AxisNames, fill_all, tile_shape
 from ._values import ArrayInfo, Box, Values, VersionInfo
 
@@ -28,8 +29,6 @@ _VERSIONS_AT_ONCE = 8
 _CHUNK_BYTES = 128 << 20
 _SERIES_BYTES = 64 << 10
 """To read less of a version takes less time than to open it."""
-_MOST_LABELS = 1 << 24
-"""A coordinate takes memory for each cell, so a longer one is left out if it only counts from 0."""
 _SCHEME = "cairn://"
 _EXACT_INTEGERS = 2 ** 53
 _Item = TypeVar("_Item")
@@ -55,11 +54,32 @@ def _line_of(run: Run) -> list[VersionInfo]:
     return [by_step[step] for step in sorted(by_step)] or line
 
 
+def _find(store: Store, given: str) -> tuple[Run, list[VersionInfo]]:
+    """open_mfdataset takes a plain name for a path, and puts the working folder before it."""
+    run = store.run(given.removeprefix(_SCHEME))
+    plain = given.removeprefix(os.path.join(os.getcwd(), "")) if os.path.isabs(given) else given
+    if plain != given and given not in store.runs():
+        run = store.run(plain)
+    return run, _line_of(run)
+
+
 def _places(part: Any, count: int) -> Any:
     places = np.atleast_1d(part)
     if (outside := (places < -count) | (places >= count)).any():
         raise IndexError(f"index {places[outside][0]} is outside an axis of {count}")
     return places % count
+
+
+def _within(old: Any, new: Any, count: int) -> Any:
+    """What `new` picks of what `old` has picked of an axis."""
+    picked = range(count)[old] if isinstance(old, slice) else old
+    if not isinstance(new, slice):
+        places = _places(new, len(picked))
+        places = picked.start + picked.step * places if isinstance(picked, range) else picked[places]
+        return places if np.ndim(new) else int(places[0])
+    if not isinstance(picked := picked[new], range):
+        return picked
+    return slice(picked.start, picked.stop if picked.stop >= 0 else None, picked.step) if picked else slice(0)
 
 
 class _Variable(xarray.Variable):  # type: ignore[misc]
@@ -75,6 +95,29 @@ class _Variable(xarray.Variable):  # type: ignore[misc]
             if str(options.get("name")).startswith("open_dataset-"):
                 options["name"] += uuid.uuid4().hex
         return self.to_base_variable().chunk(*args, **keywords)
+
+
+class _Coordinate(xarray.IndexVariable):  # type: ignore[misc]
+    """Takes no memory. To make an index, xarray of 2023 asks for `data`, and then does not use it."""
+
+    __slots__ = ()
+
+    @property
+    def data(self) -> Any:
+        return self._data.array
+
+
+class _Lazy(indexing.LazilyIndexedArray):  # type: ignore[misc]
+    """xarray would count a place beyond either end on from the other, or list all places of a long axis."""
+
+    __slots__ = ()
+
+    def _updated_key(self, new_key: Any) -> Any:
+        parts = iter(indexing.expanded_indexer(new_key.tuple, self.ndim))
+        key = tuple(old if isinstance(old, int) else _within(old, next(parts), count)
+                    for old, count in zip(self.key.tuple, self.array.shape))
+        basic = all(isinstance(part, (int, slice)) for part in key)
+        return indexing.BasicIndexer(key) if basic else indexing.OuterIndexer(key)
 
 
 @dataclass(repr=False, eq=False)
@@ -127,15 +170,16 @@ class _Steps(BackendArray):  # type: ignore[misc]
         ids = [version.id for version in places]
         one = next(iter(places))
         try:
-            series = one.store.run(one.run).history_region(self.name, region, min(ids), max(ids))
+            series = one.store.use(
+                lambda store: store.run(one.run).history_region(self.name, region, min(ids), max(ids)))
         except Invalid:  # The array has several types.
             return set()
         if series.values.dtype != self.dtype:
             return set()
         rows = {places[version]: row for row, info in enumerate(series.versions)
                 if (version := VersionOrigin.of(one.store, one.run, info)) in places}
-        values: Any = series.values
-        out[list(rows)] = values.filled(self.fill if values.mask.any() else 0)[list(rows.values())]
+        values: Any = series.values[list(rows.values())]
+        out[list(rows)] = values.filled(self.fill if values.mask.any() else 0)
         return set(rows)
 
     def _gather(self, array: Array, axes: Sequence[Sequence[int]], out: Values) -> None:
@@ -147,6 +191,11 @@ class _Steps(BackendArray):  # type: ignore[misc]
             return self._fill(array, spans, out)
         if prod(map(len, spans)) * out.itemsize > max(SCRATCH_BYTES, out.nbytes):
             cut = max(sparse, key=lambda number: len(spans[number]))
+            if (rising := sorted(set(axes[cut]))) != axes[cut]:  # Halves of others would span nearly as much.
+                picked = np.empty((*out.shape[:cut], len(rising), *out.shape[cut + 1:]), self.dtype)
+                self._gather(array, [*axes[:cut], rising, *axes[cut + 1:]], picked)
+                out[...] = picked.take(np.searchsorted(rising, axes[cut]), cut)
+                return
             half = len(axes[cut]) // 2
             for part in (slice(half), slice(half, None)):
                 self._gather(array, [*axes[:cut], axes[cut][part], *axes[cut + 1:]],
@@ -219,14 +268,18 @@ class Backend(BackendEntrypoint):  # type: ignore[misc]
                      config: str | os.PathLike[str] | None = None,
                      archive: str | os.PathLike[str] | None = None, prefix: str = "",
                      dims: Sequence[str] | Mapping[str, Sequence[str]] = (),
-                     fill_values: Mapping[str, Any] | None = None) -> Any:
+                     fill_values: Mapping[str, Any] | None = None, mask_and_scale: object = None,
+                     decode_times: object = None, decode_timedelta: object = None, use_cftime: object = None,
+                     concat_characters: object = None, decode_coords: object = None) -> Any:
+        """No value is encoded, so the last six change nothing."""
         run = filename_or_obj
         if not isinstance(run, Run):
             with connect(config) if archive is None else open_archive(archive) as store:
-                run = store._family.origin.run(run.removeprefix(_SCHEME))
+                run, line = store._family.origin.use(partial(_find, given=os.fspath(run)))
         elif config is not None or archive is not None:
             raise Invalid("a Run has its store already; give config or archive only with a run's name")
-        line = _line_of(run)
+        else:
+            line = _line_of(run)
         origins = [VersionOrigin.of(run._family.origin, run.name, info) for info in line]
         arrays: dict[str, dict[VersionOrigin, ArrayInfo]] = {}
         for origin, infos in zip(origins, _each(lambda origin: origin.shared().arrays(prefix), origins)):
@@ -251,10 +304,10 @@ class Backend(BackendEntrypoint):  # type: ignore[misc]
                     raise Invalid(f"the dimension {dim!r} is {span} in {name!r}, but {spans[dim]} elsewhere; "
                                   "give dims for each array by its name")
             names.insert(0, "step")
-            variables[name] = _Variable(names, indexing.LazilyIndexedArray(steps),
+            variables[name] = _Variable(names, _Lazy(steps),
                                         encoding={"preferred_chunks": dict(zip(names, chunks))})
-        coords = {dim: pandas.RangeIndex(span) for dim, span in spans.items()
-                  if span.start != 0 or len(span) <= _MOST_LABELS} | _labels(line)
+        coords = {dim: _Coordinate(dim, pandas.RangeIndex(span)) for dim, span in spans.items()}
+        coords |= _labels(line)
         if taken := coords.keys() & variables.keys() - {"time", "version"}:
             raise Invalid(f"the array {min(taken)!r} has a dimension's name; name it in drop_variables")
         coords = {f"cairn_{name}" if name in variables else name: values for name, values in coords.items()}
