@@ -9,6 +9,8 @@ namespace cairn::mount {
 
 /// Where one key is the folder of others, its own bytes have this name in that folder. No text gets it.
 constexpr std::string_view own_bytes_name = "%%%block";
+/// The folder of a version's arrays. No text gets this name either.
+constexpr std::string_view arrays_name = "%%%arrays";
 
 /// The text itself if that can be a file's name, and else one that starts with %%. No two texts share one.
 std::string file_name_of(std::string_view text);

@@ -17,20 +17,18 @@ constexpr std::uint64_t overtaken_bytes = 1 * MiB;
 
 }  // namespace
 
-OpenFile::OpenFile(std::shared_ptr<const Contents> contents, files::Entry entry, ReadAhead& ahead)
-    : contents_(std::move(contents)),
-      entry_(std::make_shared<files::Entry>(std::move(entry))),
-      ahead_(ahead) {}
+OpenFile::OpenFile(std::uint64_t size, Reader reader, ReadAhead& ahead)
+    : size_(size), reader_(std::make_shared<Reader>(std::move(reader))), ahead_(ahead) {}
 
 Buffer OpenFile::read(std::uint64_t offset, std::size_t size) {
-  if (offset >= entry_->size) return {};
-  size = std::min<std::uint64_t>(size, entry_->size - offset);
+  if (offset >= size_) return {};
+  size = std::min<std::uint64_t>(size, size_ - offset);
   const std::size_t skip = offset % window_bytes;
   if (const Window window = note_read({offset, size}); window && skip + size <= window_bytes) {
     if (const Buffer& bytes = await(*window); !bytes.empty()) return bytes.slice(skip, size);
   }
   Buffer bytes = Buffer::allocate(size);
-  contents_->reader().read(*entry_, offset, bytes.span());
+  (*reader_)(offset, bytes.span());
   return bytes;
 }
 
@@ -47,7 +45,7 @@ OpenFile::Window OpenFile::note_read(files::Range range) {
   bytes += range.size;
   while (!windows.empty() && windows.begin()->first + window_bytes + overtaken_bytes <= end)
     windows.erase(windows.begin());
-  const std::uint64_t reach = std::min(end + std::min(bytes, most_ahead_bytes), entry_->size);
+  const std::uint64_t reach = std::min(end + std::min(bytes, most_ahead_bytes), size_);
   std::uint64_t next = round_up(end, window_bytes);
   if (!windows.empty()) next = std::max(next, windows.rbegin()->first + window_bytes);
   for (; bytes >= window_bytes / 2 && next < reach; next += window_bytes) {
@@ -67,12 +65,12 @@ OpenFile::Window OpenFile::fetch(std::uint64_t offset) {
     delete future;
     ahead.held_bytes -= window_bytes;
   });
-  ahead_.threads.run([promise, offset, contents = contents_, entry = entry_, wanted = std::weak_ptr(window)] {
+  ahead_.threads.run([promise, offset, size = size_, reader = reader_, wanted = std::weak_ptr(window)] {
     if (wanted.expired()) return;
     const InterruptScope scope([&] { return wanted.expired(); });
     auto fetched = attempt([&] {
-      Buffer bytes = Buffer::allocate(std::min(window_bytes, entry->size - offset));
-      contents->reader().read(*entry, offset, bytes.span());
+      Buffer bytes = Buffer::allocate(std::min(window_bytes, size - offset));
+      (*reader)(offset, bytes.span());
       return bytes;
     });
     // A failure may be in bytes that nobody wants, or be over when they are wanted.

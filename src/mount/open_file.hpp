@@ -17,7 +17,10 @@ struct ReadAhead {
 /// as much again as they have read. Safe on many threads.
 class OpenFile {
  public:
-  OpenFile(std::shared_ptr<const Contents> contents, files::Entry entry, ReadAhead& ahead);
+  /// Fills the memory with the file's bytes from an offset, or throws.
+  using Reader = std::function<void(std::uint64_t, ByteSpan)>;
+
+  OpenFile(std::uint64_t size, Reader reader, ReadAhead& ahead);
 
   /// Shorter only at the file's end.
   Buffer read(std::uint64_t offset, std::size_t size);
@@ -37,8 +40,8 @@ class OpenFile {
   /// Null if the memory is used up.
   Window fetch(std::uint64_t offset);
 
-  const std::shared_ptr<const Contents> contents_;
-  const std::shared_ptr<const files::Entry> entry_;
+  const std::uint64_t size_;
+  const std::shared_ptr<const Reader> reader_;
   ReadAhead& ahead_;
   std::mutex mutex_;
   std::list<Streak> streaks_;  ///< The latest first.

@@ -2,6 +2,7 @@
 
 #include "base/result.hpp"
 #include "base/turns.hpp"
+#include "mount/array_nodes.hpp"
 #include "mount/names.hpp"
 
 namespace cairn::mount {
@@ -25,6 +26,11 @@ class Source {
     shared->contents.insert(identity_, contents,
                             std::min(contents->memory_bytes(), Shared::contents_bytes / 2));
     return contents;
+  }
+
+  /// Null if the version has no array.
+  std::unique_ptr<Node> arrays(std::string identity) const {
+    return arrays_of(version_, std::move(identity), shared);
   }
 
   files::Time time_of(const std::optional<files::Properties>& properties) const {
@@ -58,7 +64,10 @@ class Leaf : public Node {
         entry_(std::move(entry)) {}
 
   std::unique_ptr<OpenFile> open() const override {
-    return std::make_unique<OpenFile>(source_->contents(), entry_, source_->shared->read_ahead);
+    const auto read = [contents = source_->contents(), entry = entry_](std::uint64_t offset, ByteSpan out) {
+      contents->reader().read(entry, offset, out);
+    };
+    return std::make_unique<OpenFile>(entry_.size, read, source_->shared->read_ahead);
   }
   std::string link_text() const override { return entry_.target; }
 
@@ -76,6 +85,7 @@ class PathFolder : public Node {
         prefix_(std::move(prefix)) {}
 
   std::unique_ptr<Node> child(std::string_view name) const override {
+    if (name == arrays_name && prefix_.empty()) return source_->arrays(identity_below("/"));
     if (name != own_bytes_name) return Node::child(name);
     auto own = own_entry(*source_->contents());
     return own ? std::make_unique<Leaf>(identity_below("/"), source_, std::move(*own)) : nullptr;
@@ -86,6 +96,7 @@ class PathFolder : public Node {
     std::vector<Child> children;
     if (const auto own = cursor.at ? std::nullopt : own_entry(*contents))
       children.push_back({"", std::string(own_bytes_name), type_of(*own)});
+    if (!cursor.at && child(arrays_name)) children.push_back({"", std::string(arrays_name)});
     std::string from = cursor.at.value_or(prefix_);
     for (std::size_t seen = 0; seen < paths_in_step; ++seen) {
       const auto next = contents->first_path(prefix_, from);

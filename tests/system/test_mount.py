@@ -2,9 +2,11 @@
 
 import contextlib
 import errno
+import io
 import mmap
 import os
 import random
+import shutil
 import signal
 import stat
 import subprocess
@@ -90,6 +92,25 @@ def test_a_saved_tree_is_shown_as_it_was(shared: Cluster, run: str, top: Path, t
         assert not (top / run / absent).exists()
     with fails_with(errno.EROFS):
         (top / run / "1/a.txt").write_text("changed")
+
+
+@pytest.mark.parametrize("order", ["c", "fortran"])
+def test_a_copy_has_the_arrays(shared: Cluster, run: str, top: Path, tmp_path: Path, order: str) -> None:
+    shared.run(run, 1, order, "-3:40,5:131,0:171", "40:67,5:131,0:171", program="array_writer")
+    wanted = np.load(io.BytesIO(shared.run("read", run, 1, "field", "--format", "npy").out))
+    file = shutil.copytree(top / run / "1", tmp_path / "copy") / "%%%arrays/field@-3,5,0.npy"
+    assert np.array_equal(np.load(file), wanted) and wanted.shape == (70, 126, 171)
+    for absent in "field@0,0,0.npy", "field.npy", "fiel@-3,5,0.npy", "@":
+        assert not (top / run / "1/%%%arrays" / absent).exists()
+
+
+def test_a_gap_in_an_array_is_an_error(shared: Cluster, run: str, top: Path, tmp_path: Path) -> None:
+    shared.run(run, 1, "c", "0:100000", f"{1 << 61}:{(1 << 61) + 5}", program="array_writer")
+    wanted = shared.run("read", run, 1, "field", "0:1000", "--format", "raw").out
+    with (top / run / "1/%%%arrays/field@0.npy").open("rb") as file:
+        assert os.pread(file.fileno(), 7995, 256 + 5) == wanted[5:]
+        with fails_with(errno.EIO):
+            os.pread(file.fileno(), 8, 256 + 8 * 100000)
 
 
 @pytest.mark.parametrize("row_bytes", [1000, 3 * MiB])
