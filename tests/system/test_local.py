@@ -18,6 +18,27 @@ def test_another_user_namespace_is_refused_and_orphans_nothing(shared: Cluster, 
     shared.wait_healthy()
 
 
+@pytest.mark.parametrize("command", ["up", "down"])
+def test_another_host_is_refused_and_orphans_nothing(shared: Cluster, command: str) -> None:
+    before = {file: file.read_text() for file in shared.dir.glob("*.pid")}
+    argv = ["unshare", "--map-root-user", "--net", "--pid", "--fork", "--mount-proc", str(BIN / "cairn"),
+            command, str(shared.dir)]
+    assert "on another host" in Command(argv, shared.env).finish(REFUSED).err
+    assert {file: file.read_text() for file in shared.dir.glob("*.pid")} == before
+    shared.wait_healthy()
+
+
+def test_down_finds_nodes_whose_records_are_gone(cluster: Cluster) -> None:
+    group = cluster.group(0)
+    cluster.pid_file(0).unlink()
+    try:
+        cluster.down()
+        assert not group_alive(group)
+    finally:
+        if group_alive(group):
+            cluster.pid_file(0).write_text(f"{group}\n")
+
+
 def test_a_node_whose_start_was_never_recorded_is_found(cluster: Cluster) -> None:
     group = cluster.group(0)
     cluster.pid_file(0).unlink()

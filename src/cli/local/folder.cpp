@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include <set>
+
 #include "base/result.hpp"
 
 namespace cairn::cli::local {
@@ -24,10 +26,13 @@ Folder::Folder(const fs::path& dir)
 std::string Folder::node_name(NodeId node) { return fmt::format("node-{}", node); }
 
 std::vector<Process> Folder::recorded_nodes() const {
-  std::vector<Process> nodes;
+  std::set<std::string> names;
   for (const fs::path& entry : fs::directory_iterator(dir_)) {
-    if (entry.extension() == ".pid" && is_node_name(entry.stem())) nodes.emplace_back(dir_, entry.stem());
+    if (is_node_name(entry.stem())) names.insert(entry.stem());
   }
+  std::vector<Process> nodes;
+  nodes.reserve(names.size());
+  for (const std::string& name : names) nodes.emplace_back(dir_, name);
   return nodes;
 }
 

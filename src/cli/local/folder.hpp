@@ -21,7 +21,7 @@ class Folder {
 
   Process node(NodeId node) const { return {dir_, node_name(node)}; }
   Process object_service() const { return {dir_, "archive"}; }
-  /// The nodes that have a .pid file, whatever the configuration says.
+  /// The nodes that have a folder or a .pid file, whatever the configuration says.
   std::vector<Process> recorded_nodes() const;
   bool holds_node_data() const;
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spawn.h>
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -171,6 +172,15 @@ bool Process::is_ours(pid_t pid) const {
   return has_variable(pid, marker_);
 }
 
+void Process::check_not_elsewhere() const {
+  if (!exists(log_file_)) return;
+  const Descriptor log = open_file(log_file_, O_WRONLY | O_APPEND);
+  if (flock(log.get(), LOCK_EX | LOCK_NB) == 0) return;
+  if (errno != EWOULDBLOCK) fail_errno("cannot lock " + log_file_.string());
+  fail(Errc::refused, "{} of {} runs on another host or in another container; run this command there", name_,
+       pid_file_.parent_path().string());
+}
+
 bool Process::running() const {
   const auto group = recorded_group();
   return group && is_ours(*group);
@@ -183,6 +193,7 @@ void Process::start(const std::string& program, std::vector<std::string> argumen
   stop({*this}, 0ms);
   create_private_folder(log_file_.parent_path());
   const Descriptor log = open_file(log_file_, O_WRONLY | O_CREAT | O_APPEND);
+  if (flock(log.get(), LOCK_SH) != 0) fail_errno("cannot lock " + log_file_.string());
   log_start_ = fs::file_size(log_file_);
   arguments.insert(arguments.begin(), fs::read_symlink("/proc/self/exe").parent_path() / program);
   variables.push_back(marker_);
@@ -210,11 +221,12 @@ void stop(const std::vector<Process>& processes, Millis grace) {
   std::vector<pid_t> ending;  // With those that are already exiting, and can no longer say whose they are.
   for (const Process& process : processes) {
     const auto group = process.recorded_group();
-    if (!group) continue;
-    const std::vector<pid_t> members = members_of(*group);
+    const std::vector<pid_t> members = group ? members_of(*group) : std::vector<pid_t>();
     if (std::ranges::any_of(members, [&](pid_t pid) { return process.is_ours(pid); })) {
       ours.push_back(*group);
-    } else if (std::ranges::any_of(members, [](pid_t pid) { return life_of(pid) > Life::exiting; })) {
+    } else if (members.empty() ||
+               std::ranges::any_of(members, [](pid_t pid) { return life_of(pid) > Life::exiting; })) {
+      process.check_not_elsewhere();
       continue;
     }
     ending.push_back(*group);

@@ -38,6 +38,8 @@ class Process {
   friend void stop(const std::vector<Process>& processes, Millis grace);
   std::optional<pid_t> recorded_group() const;
   bool is_ours(pid_t pid) const;
+  /// For one that does not run here. Every host sees the lock that a running one has on its log.
+  void check_not_elsewhere() const;
 
   std::string name_;
   std::filesystem::path pid_file_;
@@ -48,7 +50,8 @@ class Process {
 };
 
 /// Asks all to stop, paused ones too, and kills them after `grace`. Returns when nothing of their groups
-/// holds a file or a port, and removes their .pid files.
+/// holds a file or a port, and removes their .pid files. If one runs elsewhere, it throws Refused and does
+/// nothing.
 void stop(const std::vector<Process>& processes, Millis grace = stop_grace);
 
 }  // namespace cairn::cli::local
