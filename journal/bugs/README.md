@@ -28,6 +28,8 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A finished version that waited for the archive was never repaired](waiting-heir-blocks-a-replacement.md)
 - [In an outage, two new disks abort a save on a base that can still be read](two-new-disks-in-turn-abort-an-heir.md)
 - [In an outage, two new disks abort a save on an older base](two-new-disks-abort-an-older-bases-heir.md)
+- [xarray gave other cells than those asked for](xarray-places.md)
+- [`advise`, the mount and `down` left something out](advice-mount-and-down.md)
 - [Python's queue dropped a get that came during another thread's wait](python-queue-drops-another-threads-get.md)
 - [A former coordinator's table of mounts could replace a newer one](late-table-of-mounts.md)
 - [Three fixes of `exec` took in too much](exec-guesses-too-widely.md)
@@ -226,7 +228,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 - [A failed export to HDF5 crashed the Python program that had called it](failed-export-crashes-its-caller.md)
 - [With the best effort, puts needed memory for their uncompressed bytes](best-effort-waits-uncompressed.md)
 - [`export` left out symbolic links and empty folders](export-drops-links.md)
-- [Open: gfortran gives a box wrong cells from a function that returns a component](fortran-box-from-a-pointer-function.md)
+- [gfortran gave a box wrong cells from a function that returns a component](fortran-box-from-a-pointer-function.md)
 - [`verify` and `stage` called a deleted run's version damaged](deleted-version-is-called-damaged.md)
 - [A write to the spool that hung aborted the version](hung-spool-write-aborts.md)
 - [A forked worker kept its dead parent's run](child-keeps-connections.md)

@@ -230,8 +230,7 @@ std::string MembershipChanges::obstacle(NodeId leaving) const {
     return "the archive to show that it has the persisted versions";
   if (const auto kept = only_buffered(state_.ledger); !kept.empty() && !dead)
     return name_of(*kept.front()) + ", which the archive has lost, to be persisted again or replaced";
-  if (state_.roster.map().up(leaving) && state_.roster.facts(leaving).evicting.has_any &&
-      !repair_.first_due())
+  if (state_.roster.map().up(leaving) && state_.roster.facts(leaving).evicting.oldest && !repair_.first_due())
     return "its persisted versions to be seen in the archive, and evicted";
   const auto due = repair_.first_due();
   return due ? name_of(state_.ledger.at(*due)) + " to be persisted, or whole on other nodes" : "";

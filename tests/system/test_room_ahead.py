@@ -150,6 +150,17 @@ def test_advice_in_an_outage_counts_only_the_room_that_is_free(cluster: Cluster)
     wait_for("the room to count again", lambda: not advice(16 * MiB)["must_wait"])
 
 
+def test_advice_counts_the_read_back_of_a_restart_point(cluster: Cluster) -> None:
+    for run in "earlier", "r":
+        save(cluster, run, 1, 24 * MiB)
+    wait_for("the nodes to let both go", lambda: all(
+        node["unpersisted_bytes"] == 0 for node in cluster.json("status")["nodes"]))
+    wait_for("the wait to be foreseen", lambda: bool(cluster.json("advise", "r", 24 * MiB)["must_wait"]))
+    advice = cluster.json("advise", "r", 24 * MiB)
+    assert advice["fits"] and advice["wait_s"] != 0 and 8 * MiB < advice["free_bytes"] < 24 * MiB
+    assert not cluster.json("advise", "r", 8 * MiB)["must_wait"]
+
+
 def test_room_is_not_made_of_what_the_archive_has_lost(cluster: Cluster) -> None:
     save(cluster, "r", 1, 16 * MiB)
     lost = list((cluster.dir / "archive").glob("**/data/*/0-*"))
