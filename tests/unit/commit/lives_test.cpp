@@ -56,5 +56,21 @@ TEST_F(Lives, ANotedCommitKeepsItsIdThoughTheLogLacksTheDeletion) {
   EXPECT_EQ(ledger.run("run").readable.at(1), noted.txn);
 }
 
+TEST_F(Lives, ALaterCatalogsDeletionEndsTheNotedCommitsOfThatLifeAlone) {
+  Record grave = add(1, 0, 1);
+  grave.run = grave_name("run", grave.txn);
+  grave.state = State::pruned;
+  grave.revision = 3;
+  for (const std::uint64_t life : {0, 1}) {
+    Record noted = add(2, life, 1);
+    noted.state = State::committed;
+    Remains remains{.archived = {grave}, .testimonies = {{1, noted}}, .last_incarnation = 2};
+    remains.last_revised[grave.txn] = 2;
+    Ledger ledger({});
+    EXPECT_EQ(restore_versions(ledger, remains).size(), 1 - life);
+    EXPECT_EQ(ledger.run("run").readable.size(), life);
+  }
+}
+
 }  // namespace
 }  // namespace cairn::commit
