@@ -84,7 +84,7 @@ struct ClusterConfig {
   std::uint64_t scrub_bytes_per_s = 32 * MiB;
   std::uint32_t versions_ahead = 1;  ///< For so many versions of each active run, room is kept free.
   Tls tls = Tls::on;
-  std::string name;  ///< Random. Files from releases up to 0.3.0 have none.
+  std::string name;  ///< Random. See node/identity/cluster_line.hpp.
   std::optional<JobConfig> job;
 
   /// With the owner's credential.
@@ -103,7 +103,6 @@ ClusterConfig load_cluster_config(const std::filesystem::path& file);
 ArchiveConfig find_archive(const std::string& name);
 
 /// Commented text that loads as `config`. It holds the secrets, so keep it from other users.
-std::string name_lines(const std::string& name);  ///< The line `cluster`, and its comment.
 std::string to_toml(const ClientConfig& config);
 std::string to_toml(const ClusterConfig& config);
 /// Parts of those: one [[node]] table, and the list of `nodes`.

@@ -9,6 +9,7 @@ Catalog::Catalog(const ClusterConfig& config, const AddressBook& book, NodeId se
       network_(network),
       ask_archive_(std::move(ask_archive)),
       replica_(self, config.nodes.at(self).folder, router),
+      node_check_(std::make_shared<NodeCheck>(book.configured(), config.name)),
       proposer_(self, config.replace_after) {}
 
 template <class Event>

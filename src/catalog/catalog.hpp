@@ -67,7 +67,7 @@ class Catalog {
   const AskArchive ask_archive_;
   ReplicaHost replica_;
 
-  const std::shared_ptr<NodeCheck> node_check_ = std::make_shared<NodeCheck>(book_.configured());
+  const std::shared_ptr<NodeCheck> node_check_;
   std::mutex channels_mutex_;
   std::map<std::pair<NodeId, bool>, std::shared_ptr<net::Channel>> channels_;  ///< By node, and is_bulk.
 

@@ -310,6 +310,7 @@ def test_two_folders_of_another_cluster_do_not_pass_for_survivors(cluster: Clust
     cluster.wipe(0, 1)
     for node in (2, 3):
         cluster.roll_back(node, other.node_dir(node))
+        (cluster.node_dir(node) / "node-name").unlink()  # Or it would end the node at once.
     for node in NODES:
         cluster.start_node(node)
 

@@ -1,5 +1,6 @@
 """More blank folders than parity covers wait for their disks, or for the operator."""
 
+import re
 import shutil
 from pathlib import Path
 
@@ -97,6 +98,9 @@ def test_nodes_that_have_never_served_need_no_word(start: Start, tmp_path: Path)
     shutil.rmtree(archive)
     cluster.run("init", tmp_path / "spare", "--hosts", "a,b,c,d", "--folder", "/spare", "--capacity", "1GiB",
                 "--archive", archive)
+    drawn = re.findall("(?m)^cluster = .*", (tmp_path / "spare/cluster.toml").read_text())[0]
+    for config in (cluster.dir / "cluster.toml", cluster.dir / "client.toml"):
+        config.write_text(re.sub("(?m)^cluster = .*", drawn, config.read_text()))
     start_nodes(cluster, *range(5))
     put(cluster, "r", 1, MiB)
     for node in (5, 6, 7):

@@ -12,7 +12,7 @@ from faults.relink import relink
 
 COORDINATOR, HALTING = "commit/coordinator.cpp", "commit/core/halting.cpp"
 EVERY_PAST = "commit_test Halting.ACatalogThatLacks*"
-FOLDERS = "node/identity/folder_check.cpp"
+FOLDERS = "node/identity/cluster_name.cpp"
 
 # The edit, and then a program and its test. That of `cairn` is in test_wrong_disks.py.
 RULES: dict[str, tuple[Edit, str]] = {
@@ -43,10 +43,10 @@ RULES: dict[str, tuple[Edit, str]] = {
     "a-failed-read-is-not-damage": (("catalog/sqlite.cpp", "error != 0)", "false)"),
                                     "cairn test_a_failed_read_of_the_catalog_is_not_damage[-1-4]"),
     "disks-are-checked": ((FOLDERS, "add(folder, read_name);", "(void)folder;"),
-                          "cairn test_a_disk_for_shards_is_checked_too"),
-    "the-catalog-is-checked": ((FOLDERS, "  add(config.nodes.at(self).folder, name_in_catalog);", ""),
+                          "cairn test_a_disk_for_shards_is_checked_too[False]"),
+    "the-catalog-is-checked": ((FOLDERS, "return read_catalog(folder, ancestors);", "return ClusterName{};"),
                                "cairn test_one_folder_of_another_cluster_costs_nothing[catalog-True]"),
-    "another-node-must-agree": ((FOLDERS, "return agreeing > 0 &&", "return true ||"),
+    "another-node-must-agree": (("node/identity/standing.cpp", "return agreeing > 0 &&", "return true ||"),
                                 "cairn test_one_folder_of_another_cluster_costs_nothing[folder-False]"),
 }
 

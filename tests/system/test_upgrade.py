@@ -10,24 +10,23 @@ from pathlib import Path
 
 import pytest
 from conftest import clean_up
-from faults.cluster import ROOT, Cluster, copy_tree, group_alive, wait_for
+from faults.cluster import ROOT, Cluster, copy_tree, wait_for
 from faults.sample import own_subnet
 from faults.tarball import unpack
-from support import INVALID, REFUSED, UNAVAILABLE, block, members, whole_status
+from support import REFUSED, UNAVAILABLE, block, members, whole_status
 
 Open = Callable[[str], Cluster]
-NAME = 'cluster = "old"\n'
 
 
 @pytest.fixture
 def old(tmp_path: Path) -> Iterator[Open]:
-    """old(sample) unpacks it, on loopback addresses of its own, and names the cluster as an operator must."""
+    """old(sample) unpacks it, on loopback addresses of its own."""
     cluster = Cluster(tmp_path / "cluster")
 
     def open_sample(sample: str) -> Cluster:
         unpack(ROOT / "tests" / "upgrade" / f"{sample}.tar.xz", cluster)
         config = cluster.dir / "cluster.toml"
-        config.write_text(NAME + config.read_text().replace("127.77.1.", subnet))
+        config.write_text(config.read_text().replace("127.77.1.", subnet))
         (cluster.dir / "logs").mkdir()
         cluster.env["CAIRN_CONFIG"] = str(config)
         return cluster
@@ -69,13 +68,8 @@ def check_everything(cluster: Cluster, first_release: bool = False) -> None:
     ("0.2.0-three-voters", [0, 1, 2, 3])])
 def test_up_upgrades_a_killed_cluster(old: Open, sample: str, nodes: list[int]) -> None:
     cluster = old(sample)
-    config, client = cluster.dir / "cluster.toml", cluster.dir / "client.toml"
-    config.write_text(config.read_text().removeprefix(NAME))
-    assert "cairn up" in cluster.run("node", "--node", nodes[0], code=INVALID).err
     cluster.up()
-    client.write_text(re.sub(r"(?m)^cluster = .*", "", client.read_text()))
-    cluster.up()
-    cluster.run("newest", "sim", "--config", client)
+    cluster.run("newest", "sim", "--config", cluster.dir / "client.toml")
     cluster.wait_healthy()
     assert members(cluster) == nodes
     assert not notices(cluster)
@@ -254,23 +248,6 @@ def test_a_crash_between_the_import_and_its_mark(old: Open) -> None:
     cluster.stop(2)
     cluster.up()
     check_everything(cluster)
-
-
-def test_up_replaces_old_nodes_that_still_run(old: Open) -> None:
-    cluster = old("0.1.0-killed")
-    folder = cluster.dir.stat()
-    for node in range(5):  # They stand in for the old release's, with the variable that `up` knows them by.
-        mark = f"CAIRN_LOCAL_PROCESS={folder.st_dev}:{folder.st_ino}:node-{node}"
-        cluster.start_process(f"node-{node}", ["env", mark, "sleep", "600"])
-        wait_for("its start", lambda: mark in Path(f"/proc/{cluster.group(node)}/environ").read_text())
-    groups = [cluster.group(node) for node in range(5)]
-    assert "earlier release" in cluster.up().err
-    assert not any(map(group_alive, groups))
-    check_everything(cluster, first_release=True)
-
-    groups = [cluster.group(node) for node in range(5)]
-    cluster.up()
-    assert all(map(group_alive, groups))
 
 
 def test_recover_works_when_too_few_old_members_are_left(old: Open) -> None:

@@ -180,8 +180,11 @@ def test_a_cluster_is_founded_in_the_archive_of_most_nodes(start: Start, tmp_pat
     cluster = start(*FLAGS, "--archive", right)
     config = misdirect(cluster, right, wrong)
     cluster.wipe(0, 1, 2, 3)
+    # Either archive would take a cluster of this name.
+    shutil.copytree(right / "founders", wrong / "founders", dirs_exist_ok=True)
     shutil.rmtree(right)
     initialise(cluster, right)
+    shutil.copytree(wrong / "founders", right / "founders", dirs_exist_ok=True)
     for node in range(4):
         cluster.start_node(node, config=config if node == misled else None)
     cluster.wait_serving()

@@ -68,6 +68,8 @@ def test_one_folder_of_another_cluster_costs_nothing(start: Start, tmp_path: Pat
     inner = "catalog" if part == "catalog" else ""
     shutil.rmtree(cluster.node_dir(2) / inner)
     copy_tree(other.node_dir(2) / inner, cluster.node_dir(2) / inner)
+    if part != "catalog":  # As if it were damaged. It would end the node at once.
+        (cluster.node_dir(2) / "node-name").unlink()
     if part == "folder of 0.3.0":
         (cluster.node_dir(2) / "cluster-name").unlink(missing_ok=True)
     if not archive_answers:
@@ -98,6 +100,13 @@ def test_a_folder_of_0_3_0_is_told_even_with_no_catalog_in_it(start: Start, tmp_
     shutil.rmtree(sample.node_dir(2) / "catalog")
     cluster = with_own_archive(start, tmp_path / "archive")
     persist(cluster, 1)
+    # With a name that an earlier release may have drawn, only the archive can tell.
+    cluster.kill(*range(4))
+    for node in range(4):
+        (cluster.node_dir(node) / "node-name").unlink()
+    edit_config(cluster, "cluster", "old")
+    (cluster.dir / "client.toml").unlink()
+    cluster.up()
     cluster.roll_back(2, sample.node_dir(2))
     cluster.start_node(2)
     assert cluster.started["node-2"].wait(30) == REFUSED
@@ -105,10 +114,13 @@ def test_a_folder_of_0_3_0_is_told_even_with_no_catalog_in_it(start: Start, tmp_
     persist(cluster, 2)
 
 
-def test_a_disk_for_shards_is_checked_too(start: Start, tmp_path: Path) -> None:
+@pytest.mark.parametrize("marked", [True, False])
+def test_a_disk_for_shards_is_checked_too(start: Start, tmp_path: Path, marked: bool) -> None:
     other, cluster = (with_own_archive(start, tmp_path / name) for name in ("other", "archive"))
     put(other, "r", 1, MiB)
     other.down()
+    if not marked:
+        (other.node_dir(3) / "node-name").unlink()
     cluster.kill(3)
     with (cluster.dir / "cluster.toml").open("a") as config:
         config.write(f'disks = ["node-3", "{other.node_dir(3)}"]\n')

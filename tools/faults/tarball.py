@@ -21,7 +21,10 @@ def pack(cluster: Cluster, sample: Path) -> None:
 
 
 def unpack(sample: Path, cluster: Cluster) -> None:
+    """Also edits the configuration as the upgrade asks of an operator."""
     cluster.dir.mkdir()
     subprocess.run(["tar", "--extract", "--no-same-owner", "--file", sample], cwd=cluster.dir, check=True)
     config = cluster.dir / "cluster.toml"
-    config.write_text(config.read_text().replace('"SECRET"', f'"{secrets.token_hex(32)}"'))
+    text = re.sub(r"(?m)^catalog_\w+_port = .*\n", "", config.read_text())
+    name = "" if re.search("(?m)^cluster = ", text) else 'cluster = "old"\n'
+    config.write_text(name + text.replace('"SECRET"', f'"{secrets.token_hex(32)}"'))

@@ -9,7 +9,6 @@
 
 #include <regex>
 
-#include "base/config_table.hpp"
 #include "base/file_rights.hpp"
 #include "base/result.hpp"
 
@@ -92,18 +91,6 @@ bool finish_append(const fs::path& cluster_file, const Membership& members) {
   rewrite(cluster_file, text, load_cluster_config);
   update_client_file(cluster_file, before);
   return true;
-}
-
-bool name_cluster(const fs::path& cluster_file, const std::string& name) {
-  const auto add_line = [](const fs::path& file, const std::string& given) {
-    if (ConfigTable::load(file).has("cluster")) return false;
-    rewrite(file, name_lines(given) + read_file(file), load_client_config);
-    return true;
-  };
-  const bool added = add_line(cluster_file, name);
-  if (const fs::path file = cluster_file.parent_path() / "client.toml"; exists(file))
-    add_line(file, load_cluster_config(cluster_file).name);
-  return added;
 }
 
 std::vector<NodeId> mark_retired(const fs::path& cluster_file, const Membership& members) {

@@ -16,10 +16,6 @@ void append_node(const std::filesystem::path& cluster_file, const NodeConfig& no
 /// Completes an append that was interrupted after the cluster had agreed. Returns whether there was one.
 bool finish_append(const std::filesystem::path& cluster_file, const Membership& members);
 
-/// Adds the line `cluster` where a file lacks it, as those of 0.3.0 and earlier do. Returns whether
-/// cluster.toml did, which then gets that name.
-bool name_cluster(const std::filesystem::path& cluster_file, const std::string& name);
-
 /// Marks the nodes that have retired. Returns those that were not yet marked.
 std::vector<NodeId> mark_retired(const std::filesystem::path& cluster_file, const Membership& members);
 

@@ -5,6 +5,7 @@
 #include "base/ids.hpp"
 #include "base/units.hpp"
 #include "cli/common/waiting.hpp"
+#include "node/identity/cluster_line.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -25,7 +26,7 @@ std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own) {
 }
 
 ClusterConfig new_cluster(const Arguments& arguments) {
-  ClusterConfig config{.secret = random_token(32), .name = random_token(8)};
+  ClusterConfig config{.secret = random_token(32), .name = node::draw_cluster_line()};
   config.lease = arguments.duration("--lease", shortest_lease).value_or(config.lease);
   config.replace_after =
       arguments.duration("--replace-after", shortest_silence).value_or(config.replace_after);
@@ -73,10 +74,14 @@ void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node) {
   for (const std::string& disk : arguments.all("--disk")) node.disks.push_back(own("--disk", disk));
 }
 
-bool prepare_archive(const ArchiveConfig& archive, Millis patience) {
-  if (!is_url(archive.url)) make_folder(archive.url);
+bool prepare_archive(const ClusterConfig& config, Millis wait) {
+  if (!is_url(config.archive.url)) make_folder(config.archive.url);
   const Progress progress("preparing the archive");
-  return archive::initialise_log(*archive::open(archive), {.without_progress = patience});
+  const auto archive = archive::open(config.archive);
+  const archive::Patience patience{.without_progress = wait};
+  const bool unused = archive::initialise_log(*archive, patience);
+  if (unused) node::add_founder(*archive, config.name, patience);
+  return unused;
 }
 
 void write_configs(const std::filesystem::path& folder, const ClusterConfig& config) {

@@ -18,8 +18,9 @@ std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes);
 /// Sets what --folder and --disk say, if they are given. A new folder alone leaves it no other disks.
 void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node);
 
-/// Starts the archive's log, unless it has one. Returns whether no cluster has yet served from it.
-bool prepare_archive(const ArchiveConfig& archive, Millis patience);
+/// Starts the archive's log, unless it has one. Returns whether no cluster has yet served from it, in
+/// which case this one may be the first.
+bool prepare_archive(const ClusterConfig& config, Millis wait);
 
 /// Writes client.toml and then cluster.toml, readable only by their owner.
 void write_configs(const std::filesystem::path& folder, const ClusterConfig& config);

@@ -58,8 +58,6 @@ Writer::Writer(Turn turn, Context& context, commit::Report& report, VersionId ve
   seat_.emplace(context.home, std::move(report), [stop = stop_] { stop.request_stop(); });
   gauge_ = seat_->gauge();
   const commit::Verdict admitted = seat_->admission(context.options.timeout);
-  if (admitted.nonce == 0)
-    fail(Errc::refused, "the nodes run an older release than this client; upgrade them");
   txn_ = admitted.txn;
   nonce_ = admitted.nonce;
   drain_lags_ = admitted.drain_lags;

@@ -1,8 +1,9 @@
-// Which cluster a folder belongs to. Secrets and addresses may change, so neither tells that.
+// Which catalog a folder belongs to. Secrets and addresses may change, so neither tells that.
 #pragma once
 
 #include "base/config.hpp"
 #include "base/ids.hpp"
+#include "commit/protocol/records.hpp"
 
 namespace cairn::node {
 
@@ -26,6 +27,10 @@ struct ClusterName {
 std::vector<std::filesystem::path> folders_of(const NodeConfig& node);
 /// No name if the folder has none, or a damaged one. Throws IoError, and Refused for a newer format.
 ClusterName read_name(const std::filesystem::path& folder);
+/// Each with a place that has it.
+using FolderNames = std::map<ClusterName, std::filesystem::path>;
+/// All that the node's places have, and the ancestors of its catalog, which must be closed.
+FolderNames read_names(const NodeConfig& node, commit::Ancestors& ancestors);
 /// Names all the node's folders that can be written.
 void write_name(const NodeConfig& node, const ClusterName& name);
 

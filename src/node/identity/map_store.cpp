@@ -41,10 +41,7 @@ MapStore::MapStore(Resources& node, net::Router& router) : node_(node), file_(ma
     return kept_.stamp > request.known ? kept_ : commit::ClusterMap{.stamp = kept_.stamp};
   });
   if (auto name = attempt([&] { return read_name(node.own().folder); }); name.ok()) name_ = name.value();
-  serve_now<GetClusterName>(router, [this](GetClusterName) {
-    const std::lock_guard lock(mutex_);
-    return name_;
-  });
+  serve_now<GetClusterName>(router, [this](GetClusterName) { return name(); });
   serve_now<KeepMap>(router, [this](const KeepMap& request) {
     note(request.map);
     return Done{};
@@ -97,6 +94,11 @@ void MapStore::note(const commit::ClusterMap& map) {
     node_.book.learn(map.members, map.edition());
     if (!written.ok()) raise(written.failure());
   });
+}
+
+ClusterName MapStore::name() const {
+  const std::lock_guard lock(mutex_);
+  return name_;
 }
 
 commit::MapStamp MapStore::kept_stamp() const {

@@ -36,6 +36,7 @@ class MapStore {
   void compare_with(NodeId node);
   /// This node's. Empty if the latest map lacks it.
   std::optional<Tenure> tenure() const;
+  ClusterName name() const;
 
   /// Asks every node. Throws Unavailable if one cannot read the map that it has kept.
   Legacy gather();

@@ -1,5 +1,7 @@
 #include "node/identity/mount_points.hpp"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <fstream>
 #include <ranges>
@@ -54,6 +56,24 @@ bool falls_through(const Mount& was, const Mount& now) {
   // The source now includes the path at which its disk was mounted, or is the mount point itself.
   return shared_tail(was.source, now.source) == shared_tail(was.source, was.source) ||
          shared_tail(now.point, now.source) > shared_tail(was.point, was.source);
+}
+
+bool AwaitedMount::lasts(const fs::path& folder) const {
+  const Mount now = mount_of(folder);
+  return hidden ? falls_through(now, mount) : falls_through(mount, now);
+}
+
+std::string AwaitedMount::describe(const fs::path& folder) const {
+  if (hidden) {
+    return fmt::format(
+        "the disk at {} hides a later folder {}, which may have versions; unmount it. To move to that disk, "
+        "stop the node, and replace the folder there with a copy of the later one",
+        mount_of(folder).point, folder.string());
+  }
+  return fmt::format(
+      "its folder {} has been on a disk at {} that is not there now; mount that disk or a new one. To go on "
+      "without one, rename the folder with its contents, and give the node that `folder`",
+      folder.string(), mount.point);
 }
 
 }  // namespace cairn::node

@@ -21,4 +21,15 @@ Mount mount_of(const std::filesystem::path& path);
 /// behind a bind mount, as that of a container's volume or of a service's state directory.
 bool falls_through(const Mount& was, const Mount& now);
 
+/// What a node's folder lacks.
+struct AwaitedMount {
+  Mount mount;
+  bool hidden = false;  ///< It lies beneath the mount that the folder is on now.
+
+  /// Whether the folder still lacks it.
+  bool lasts(const std::filesystem::path& folder) const;
+  /// What is wrong, and what to do.
+  std::string describe(const std::filesystem::path& folder) const;
+};
+
 }  // namespace cairn::node

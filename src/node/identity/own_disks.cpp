@@ -8,9 +8,11 @@
 #include <ranges>
 
 #include "base/node_name.hpp"
+#include "base/text.hpp"
 #include "node/common/sealed.hpp"
+#include "node/identity/cluster_line.hpp"
 #include "node/identity/map_store.hpp"
-#include "node/identity/mount_points.hpp"
+#include "upgrade/old_catalog.hpp"
 
 namespace cairn::node {
 namespace {
@@ -38,7 +40,20 @@ bool same_folder(const fs::path& one, const fs::path& other) {
   return equivalent(one, other, unknown);
 }
 
+template <class... Values>
+OwnDisks::Claim foreign(fmt::format_string<Values...> why, Values&&... values) {
+  return {Marks::foreign, fmt::format(why, std::forward<Values>(values)...)};
+}
+
 }  // namespace
+
+// Every release has left one of these.
+bool is_blank(const fs::path& folder) {
+  return std::ranges::none_of(std::array{"node-name", "map", "catalog", "shards"}, [&](const char* name) {
+    std::error_code unreadable;
+    return exists(folder / name, unreadable) || unreadable;
+  });
+}
 
 OwnDisks::OwnDisks(const ClusterConfig& config, NodeId self) : config_(config), self_(self) {
   const NodeConfig& own = config.nodes.at(self);
@@ -123,37 +138,68 @@ std::optional<OwnDisks::Mark> OwnDisks::read_mark(const fs::path& folder) {
   return mark.ok() ? std::optional(mark.value()) : std::nullopt;
 }
 
-void OwnDisks::check() const {
-  const auto check_number = [this](const Place& place) {
-    if (!place.mark || place.mark->id == 0 || place.mark->node == self_) return;
-    fail(
-        Errc::refused,
+OwnDisks::Claim OwnDisks::claim_of_earlier_release(const fs::path& place) const {
+  if (!is_always_marked(config_.name) && !config_.job) return {};
+  return foreign(
+      "{} belongs to another cluster, of an earlier release; give this node a new folder, or move that one "
+      "aside. To upgrade that cluster, use the line `cluster` of its own cluster.toml",
+      place.string());
+}
+
+OwnDisks::Claim OwnDisks::claim_of(const Place& place) const {
+  const std::string path = place.path.string();
+  if (!place.mark || place.mark->id == 0) {
+    if (is_blank(place.path)) return {};
+    return {Marks::lacking, path + " has been used, and a job's buffer needs an empty folder"};
+  }
+  const Mark& mark = *place.mark;
+  if (mark.cluster.empty()) {
+    if (Claim claim = claim_of_earlier_release(place.path); claim.marks != Marks::own) return claim;
+  } else if (mark.cluster != config_.name || mark.for_job != config_.job.has_value()) {
+    return foreign(
+        "{} belongs to another cluster, {}{}; give this node a new folder, or move that one aside, as it may "
+        "have the only copy of a version. To go on with that cluster, use its line `cluster`",
+        path, mark.for_job ? "a job's buffer named " : "", quote(mark.cluster));
+  }
+  if (mark.node != self_) {
+    return foreign(
         "{0} belongs to node {1}, and this is node {2}. {3}. If they are in order, mount node {2}'s own disk "
         "there, or give it a new folder",
-        place.path.string(), place.mark->node, self_, numbering);
-  };
-  check_number(folder_);
-  for (const Place& disk : disks_) {
-    check_number(disk);
-    // A copy of a cluster's archive has its name, so this alone tells a trial on the same hosts from it.
-    if (!disk.mark || disk.mark->id == 0 || !folder_.mark || folder_.mark->disks.contains(disk.mark->id))
-      continue;
-    if (const auto other = read_mark(disk.mark->folder); other && other->disks.contains(disk.mark->id)) {
-      fail(
-          Errc::refused,
-          "{} belongs to the node whose folder is {}; give this node that folder if it is the same node, and "
-          "otherwise a disk's folder of its own",
-          disk.path.string(), disk.mark->folder);
-    }
+        path, mark.node, self_, numbering);
   }
+  // A trial on a copy of the archive may have the cluster's line too, and then this alone tells them apart.
+  if (&place == &folder_ || !folder_.mark || folder_.mark->disks.contains(mark.id)) return {};
+  if (const auto other = read_mark(mark.folder); !other || !other->disks.contains(mark.id)) return {};
+  return foreign(
+      "{} belongs to the node whose folder is {}; give this node that folder if it is the same node, and "
+      "otherwise a disk's folder of its own",
+      path, mark.folder);
+}
 
-  // This also covers the folders of earlier releases, which have no mark.
+OwnDisks::Claim OwnDisks::claim() const {
+  Claim worst = claim_of(folder_);
+  const auto add = [&](const Claim& claim) {
+    if (claim.marks > worst.marks) worst = claim;
+  };
+  for (const Place& disk : disks_) add(claim_of(disk));
+  // These cover the folders of earlier releases, which have no mark.
+  if (upgrade::is_old(folder_.path)) add(claim_of_earlier_release(folder_.path));
   auto map = attempt([&] { return read_sealed<commit::ClusterMap>(map_file(folder_.path)); });
-  if (!map.ok()) return;
-  if (const auto node = first_misplaced(membership_of(config_.nodes), map.value().members)) {
-    fail(Errc::refused, "the configuration has {} as node {}, but {} knows it by another number. {}",
-         to_string(config_.nodes[*node].address), *node, folder_.path.string(), numbering);
+  if (const auto node =
+          map.ok() ? first_misplaced(membership_of(config_.nodes), map.value().members) : std::nullopt) {
+    add(foreign("the configuration has {} as node {}, but {} knows it by another number. {}",
+                to_string(config_.nodes[*node].address), *node, folder_.path.string(), numbering));
   }
+  return worst;
+}
+
+OwnDisks::Mark OwnDisks::mark_for(const Place& place) const {
+  const DiskId id = place.mark.value().id;
+  return {.node = self_,
+          .id = id == 0 ? random_u64() | 1 : id,
+          .folder = folder_.path,
+          .cluster = config_.name,
+          .for_job = config_.job.has_value()};
 }
 
 void OwnDisks::write_mark(Place& place, const Mark& mark) {
@@ -169,7 +215,7 @@ void OwnDisks::write_mark(Place& place, const Mark& mark) {
 void OwnDisks::mark() {
   for (Place& disk : disks_) {
     if (!disk.mark) continue;
-    write_mark(disk, {self_, disk.mark->id == 0 ? random_u64() | 1 : disk.mark->id, folder_.path});
+    write_mark(disk, mark_for(disk));
     if (disk.mark->id != 0) found_[disk.mark->id] = disk.path;
   }
   if (folder_.mark) missing_ = folder_.mark->disks;
@@ -183,10 +229,10 @@ void OwnDisks::mark() {
 
 void OwnDisks::mark_folder() {
   if (!folder_.mark || covered()) return;
-  Paths disks = found_;
-  disks.insert(missing_.begin(), missing_.end());
-  write_mark(folder_, {self_, folder_.mark->id == 0 ? random_u64() | 1 : folder_.mark->id, folder_.path,
-                       disks, mounts_, unseen_, sources_});
+  Mark mark = mark_for(folder_);
+  std::tie(mark.disks, mark.mounts, mark.unseen, mark.sources) = std::tie(found_, mounts_, unseen_, sources_);
+  mark.disks.insert(missing_.begin(), missing_.end());
+  write_mark(folder_, mark);
 }
 
 std::vector<std::string> OwnDisks::missing() const {

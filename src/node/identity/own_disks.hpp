@@ -11,8 +11,12 @@
 #include "base/file.hpp"
 #include "base/ids.hpp"
 #include "node/identity/mount_points.hpp"
+#include "node/identity/start_rule.hpp"
 
 namespace cairn::node {
+
+/// Whether no node has used it. One that cannot be read is a failed disk, which the node reports.
+bool is_blank(const std::filesystem::path& folder);
 
 /// Safe on many threads, once it is marked.
 class OwnDisks {
@@ -20,9 +24,14 @@ class OwnDisks {
   /// Takes the locks. Throws Refused if another node has one.
   OwnDisks(const ClusterConfig& config, NodeId self);
 
-  /// Throws Refused if a folder is another node's, or if the configuration numbers the nodes otherwise than
-  /// the node's map does. It changes nothing.
-  void check() const;
+  struct Claim {
+    Marks marks = Marks::own;
+    std::string why;  ///< A sentence, unless they are its own.
+  };
+  /// Whose the places are. It changes nothing.
+  Claim claim() const;
+  /// For a place that a release up to 0.6.0 has used, which does not name its cluster.
+  Claim claim_of_earlier_release(const std::filesystem::path& place) const;
   /// The configuration without the unmounted disks. Empty if the node has no other.
   std::optional<ClusterConfig> usable_config() const;
   /// Marks what can be written.
@@ -55,12 +64,14 @@ class OwnDisks {
   /// Stored, with the above: see base/serial.hpp before changing it.
   struct Mark {
     NodeId node = 0;
-    DiskId id = 0;       ///< Random. 0 is no mark.
-    std::string folder;  ///< The node's, when it last started.
-    Paths disks;         ///< Only in that folder: those that may have its shards.
-    Mounts mounts;       ///< Only there too.
-    Unseen unseen;       ///< Likewise.
-    Mounts sources;      ///< Those of `mounts`, which has the points.
+    DiskId id = 0;        ///< Random. 0 is no mark.
+    std::string folder;   ///< The node's, when it last started.
+    Paths disks;          ///< Only in that folder: those that may have its shards.
+    Mounts mounts;        ///< Only there too.
+    Unseen unseen;        ///< Likewise.
+    Mounts sources;       ///< Those of `mounts`, which has the points.
+    std::string cluster;  ///< Its line in the configuration. Releases up to 0.6.0 left it out.
+    bool for_job = false;
 
     bool operator==(const Mark&) const = default;
   };
@@ -76,6 +87,8 @@ class OwnDisks {
   void note_mount(const std::filesystem::path& disk, const Mount& mount);
   bool is_unseen(const std::filesystem::path& disk) const;
   bool is_unmounted(const std::filesystem::path& disk) const;
+  Claim claim_of(const Place& place) const;
+  Mark mark_for(const Place& place) const;
   void mark_folder();
 
   const ClusterConfig& config_;

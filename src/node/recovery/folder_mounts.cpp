@@ -1,9 +1,6 @@
 #include "node/recovery/folder_mounts.hpp"
 
-#include <spdlog/spdlog.h>
-
 #include "archive/names.hpp"
-#include "base/node_name.hpp"
 #include "node/common/sealed.hpp"
 #include "node/identity/map_store.hpp"
 #include "node/identity/mount_points.hpp"
@@ -160,20 +157,22 @@ void FolderMounts::compare_with(const std::vector<NodeId>& nodes) {
   bool heard = false;
   for (auto& [node, call] : calls) {
     auto news = call.get();
-    heard |= news.ok();
-    if (news.ok()) learn(news.value());
-    // Any other failure is that of a release which has no such call.
+    if (!news.ok()) continue;
+    heard = true;
+    learn(news.value());
     const std::lock_guard lock(mutex_);
-    if (news.code() != Errc::unavailable) told_[node] = own;
+    told_[node] = own;
   }
   if (heard) outrank_old_folder();
 }
 
 void FolderMounts::ask_if_new() {
+  if (node_.config.job) return;
   if ((is_new_ || has_moved_) && !awaited()) compare_with(present_nodes(*node_.links().book().read()));
 }
 
 void FolderMounts::start() {
+  if (node_.config.job) return;
   teller_ = start_thread(std::bind_front(&FolderMounts::keep_nodes_told, this));
   archiver_ = start_thread(std::bind_front(&FolderMounts::keep_archive_told, this));
   if (unrecorded_) recorded_ = start_thread(std::bind_front(&FolderMounts::await_record, this));
@@ -203,6 +202,7 @@ void FolderMounts::keep_nodes_told(const std::stop_token& stop) {
 }
 
 MountTable FolderMounts::read_archive(const archive::Patience& patience) {
+  if (node_.config.job) return {};
   const auto object = node_.archive->get(archive::mounts_name, patience);
   auto table = attempt([&] { return object ? unseal<MountTable>(*object) : MountTable{}; });
   if (table.code() == Errc::corrupt) return {};
@@ -266,36 +266,6 @@ void FolderMounts::await_record(const std::stop_token& stop) {
     unrecorded_ = false;
     return;
   }
-}
-
-void await_mount(const ClusterConfig& config, NodeId self, const AwaitedMount& awaited,
-                 const std::stop_token& stop) {
-  const NodeConfig& own = config.nodes.at(self);
-  const std::string problem =
-      awaited.hidden
-          ? fmt::format(
-                "node {} waits, since the disk at {} hides a later folder {}, which may have versions; "
-                "unmount it. To move to that disk, stop the node, and replace the folder there with a copy "
-                "of the later one",
-                self, mount_of(own.folder).point, own.folder.string())
-          : fmt::format(
-                "node {} waits, since its folder {} has been on a disk at {} that is not there now; mount "
-                "that disk or "
-                "a new one. To go on without one, rename the folder with its contents, and give the node "
-                "that `folder`",
-                self, own.folder.string(), awaited.mount.point);
-  spdlog::error("{}", problem);
-  net::Network network(config.secret, 1, config.tls);
-  const auto refuse = [&](const std::shared_ptr<net::Peer>&, const net::Incoming&, const net::Respond&) {
-    fail(Errc::unavailable, "{}", problem);
-  };
-  network.listen(own.address,
-                 {.on_message = refuse, .name = name_in(membership_of(config.nodes), self, config.name)});
-  const auto waits = [&] {
-    const Mount now = mount_of(own.folder);
-    return awaited.hidden ? falls_through(now, awaited.mount) : falls_through(awaited.mount, now);
-  };
-  while (waits() && sleep_for(period, stop)) continue;
 }
 
 }  // namespace cairn::node

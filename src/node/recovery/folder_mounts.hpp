@@ -7,9 +7,9 @@
 
 #include "node/common/file_chores.hpp"
 #include "node/hosts/relay_host.hpp"
-#include "node/identity/blank_folder.hpp"
 #include "node/identity/mount_points.hpp"
 #include "node/identity/own_archive.hpp"
+#include "node/identity/standing.hpp"
 
 namespace cairn::node {
 
@@ -26,13 +26,7 @@ struct FolderMount {
 /// By the nodes' addresses. It lacks the folders that have always been on the root file system.
 using MountTable = std::map<std::string, FolderMount>;
 
-/// What a node's folder lacks.
-struct AwaitedMount {
-  Mount mount;
-  bool hidden = false;  ///< It lies beneath the mount that the folder is on now.
-};
-
-/// Safe on many threads.
+/// A job's buffer has folders that were just made, and so neither asks nor tells. Safe on many threads.
 class FolderMounts {
  public:
   FolderMounts(Resources& node, OwnArchive& archive, const RelayHost& relay, net::Router& router);
@@ -90,9 +84,5 @@ class FolderMounts {
   std::jthread archiver_;  ///< The archive may hang, so it has threads of its own.
   std::jthread recorded_;
 };
-
-/// Refuses every call with the reason, until the node's folder leads to another mount.
-void await_mount(const ClusterConfig& config, NodeId self, const AwaitedMount& awaited,
-                 const std::stop_token& stop);
 
 }  // namespace cairn::node

@@ -107,20 +107,6 @@ TEST_F(Config, NodesOnAHostMayHavePortsInARow) {
   EXPECT_THAT(pages_of({{7420}, {7421}, {7422}, {7423}}), ElementsAre(0, 7424, 7425, 7426));
 }
 
-TEST_F(Config, AFileWithTheCatalogsPortsHasThePagesThatItHad) {
-  const auto written = [](int port) {
-    return Entry{port, fmt::format("catalog_peer_port = {}\ncatalog_client_port = {}", port + 1, port + 2)};
-  };
-  EXPECT_THAT(pages_of({written(100), written(104), written(108), written(112)}),
-              ElementsAre(103, 107, 111, 115));
-  EXPECT_THAT(pages_of({written(100), written(103), written(106), written(109)}), ElementsAre(0, 0, 0, 112));
-  EXPECT_THAT(pages_of({{100, "catalog_client_port = 103"},
-                        {200, "catalog_peer_port = 900\ncatalog_client_port = 901"},
-                        {201},
-                        {300, "catalog_peer_port = 303\nhttp_port = 80"}}),
-              ElementsAre(0, 0, 204, 80));
-}
-
 TEST_F(Config, RelativePathsStartAtTheFile) {
   const ClusterConfig config = load_cluster_config(fs::relative(file_with(cluster_text)));
   EXPECT_TRUE(config.nodes[0].folder.is_absolute());
