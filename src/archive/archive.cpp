@@ -8,6 +8,11 @@
 
 namespace cairn::archive {
 
+bool Archive::replace(const std::string& name, const std::string& bytes, const Patience& patience) {
+  put(name, {Buffer::copy_of(bytes_of(bytes))}, patience);
+  return true;
+}
+
 bool Archive::surely_holds(const std::string& name, std::uint64_t size, const Patience& patience) {
   if (size_of(name, patience) != size) return false;
   sync(folder_of(name), patience);

@@ -74,13 +74,16 @@ class Archive {
   virtual ~Archive() = default;
 
   /// Stores the content, all or nothing, and returns when the object is surely whole and durable.
-  /// Only a head (see incarnations.hpp) or a copy of a record is ever given other bytes than before.
-  /// Throws Corrupt if it may have left other bytes of the same size.
-  /// The time that the content takes to come does not count against the patience.
+  /// Only a head (see incarnations.hpp), a counter or a copy of a record is ever given other bytes than
+  /// before. Throws Corrupt if it may have left other bytes of the same size. The time that the content takes
+  /// to come does not count against the patience.
   virtual void put_stream(const std::string& name, const Content& content, const Patience& patience) = 0;
   void put(const std::string& name, const std::vector<Buffer>& parts, const Patience& patience) {
     put_stream(name, content_of(parts), patience);
   }
+  /// The same for a small object that is rewritten without end. Returns false if the archive keeps what it
+  /// held before, as a bucket with versioning does unless these keys may delete a version.
+  virtual bool replace(const std::string& name, const std::string& bytes, const Patience& patience);
   /// Whether the object is there and durable, and was checked as it came. False does not prove that it is
   /// absent.
   virtual bool surely_holds(const std::string& name, std::uint64_t size, const Patience& patience);

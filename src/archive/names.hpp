@@ -11,6 +11,7 @@ constexpr const char* packs_prefix = "data/";
 constexpr const char* log_prefix = "log/";
 constexpr const char* volumes_prefix = "log/volumes/";
 constexpr const char* incarnations_prefix = "incarnations/";
+constexpr const char* counters_prefix = "counters/";
 /// Room that is set aside for the log's entry of a prune, should the archive be full.
 constexpr const char* reserve_name = "reserve";
 /// On which mount each node's folder lies.

@@ -155,6 +155,25 @@ class S3Archive final : public Archive {
     counters.bytes_written += size;
   }
 
+  bool replace(const std::string& name, const std::string& bytes, const Patience& patience) override {
+    check_name(name);
+    const S3Request request{.method = "PUT", .name = name, .body = content_of_text(bytes)};
+    Retrier effort(patience);
+    const std::string version = effort.persevere([&] {
+      const HttpReply reply = send_signed(request, effort);
+      if (!is_object(reply)) bucket_.reject(request, reply);
+      return reply.header("x-amz-version-id");
+    });
+    counters.bytes_written += bytes.size();
+    // A bucket whose versioning is suspended overwrites the version of that name.
+    if (version.empty() || version == "null") return true;
+    std::unique_lock lock(mutex_);
+    const std::string before = std::exchange(last_versions_[name], version);
+    lock.unlock();
+    return before.empty() || before == version ||
+           attempt([&] { remove_one(name, patience, {{"versionId", before}}); }).code() != Errc::refused;
+  }
+
   bool surely_holds(const std::string& name, std::uint64_t size, const Patience& patience) override {
     check_name(name);
     Retrier effort(patience);
@@ -266,8 +285,8 @@ class S3Archive final : public Archive {
     }
   }
 
-  void remove_one(const std::string& name, const Patience& patience) {
-    const S3Request request{.method = "DELETE", .name = name};
+  void remove_one(const std::string& name, const Patience& patience, Query query = {}) {
+    const S3Request request{.method = "DELETE", .name = name, .query = std::move(query)};
     Retrier effort(patience);
     effort.persevere([&] {
       const HttpReply reply = bucket_.send(request, effort);
@@ -494,6 +513,8 @@ class S3Archive final : public Archive {
 
   const ArchiveConfig config_;
   S3Bucket bucket_;
+  std::mutex mutex_;
+  std::map<std::string, std::string> last_versions_;  ///< That `replace` has written, by name.
   std::atomic<bool> server_checked_ = false;
   std::atomic<bool> takes_crc_ = true;
   std::atomic<bool> checks_trailers_ = false;

@@ -22,6 +22,14 @@ bool void_recovery(Archive& archive, Incarnation incarnation, const Patience& pa
   return archive.create(verdict_name(incarnation), voided, patience) == voided;
 }
 
+bool has_won(Archive& archive, Incarnation incarnation, const Patience& patience) {
+  return archive.get(verdict_name(incarnation), patience).value_or(voided) != voided;
+}
+
+bool is_void(Archive& archive, Incarnation incarnation, const Patience& patience) {
+  return archive.get(verdict_name(incarnation), patience) == voided;
+}
+
 Incarnation settle_recoveries(Archive& archive, Incarnation own, Incarnation known, bool overrule,
                               const Patience& patience) {
   // Older releases wrote no verdicts, and a purge may take one.

@@ -67,6 +67,7 @@ struct NodeConfig {
 struct JobConfig {
   std::uint32_t incarnation = 0;  ///< What it founds. The job has reserved that number in the archive.
   std::string holder;             ///< The job, in words for people.
+  std::string note;               ///< For whoever reads the archive's counter.
 };
 
 struct ClusterConfig {

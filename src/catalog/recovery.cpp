@@ -40,7 +40,7 @@ Status overtaken() {
                  "the catalog's members, a cluster on the same archive or another recovery have been active "
                  "since this recovery began, so "
                  "nothing was replaced; bring back every node that can return, and see `cairn status`. To "
-                 "try a recovery out, use a copy of the archive");
+                 "try a recovery out, use a copy of the archive and `--trial`");
 }
 
 void Recovery::tick(std::shared_ptr<const Membership> members, Calls& calls, Millis now) {

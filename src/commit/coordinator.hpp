@@ -29,6 +29,10 @@ class Coordinator {
 
   /// Makes the decisions that the events since the last call allow. Their effects go to the outbox.
   void step();
+  /// Whether the cluster holds its archive. While it does not, call neither `pass` nor `step`, and release
+  /// nothing. To the rest, that is like a pause of the coordinator's thread.
+  bool holds_archive(Tenancy::Moment now) { return state_.tenancy.advance(now, state_.uncompared, outbox_); }
+  Tenancy& tenancy() { return state_.tenancy; }
   ReplyGate& outbox() { return outbox_; }
   std::size_t parties() const { return state_.parties.size(); }
 

@@ -36,7 +36,8 @@ def with_unpersisted_version(start: Start, archive: Path) -> Cluster:
 def test_a_cluster_that_serves_from_the_archive_is_not_replaced(start: Start, tmp_path: Path) -> None:
     cluster = with_unpersisted_version(start, tmp_path / "archive")
     trial = start("--nodes", 4, *SMALL, "--archive", tmp_path / "archive")
-    assert "copy of the archive" in trial.run("recover", "--yes", code=REFUSED).err
+    holder = cluster.status()["nodes"][0]["address"]
+    assert f'the cluster of "{holder}" is serving' in trial.run("recover", "--yes", code=REFUSED).err
     put(cluster, "other", 1, KiB)
     cluster.run("persist", "other", 1)
     check(cluster, "r", 2, KiB)

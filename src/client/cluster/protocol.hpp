@@ -196,6 +196,7 @@ struct Recover {
   Try which = Try::probe;
   std::set<NodeId> stopped;  ///< Silent nodes that are known not to be running.
   bool disks_gone = false;   ///< What failed or unreadable disks may have counts as lost.
+  bool trial = false;        ///< If the archive is a copy, its original is left alone.
 };
 
 /// Asks which of these the node holds. They are all of one transaction.

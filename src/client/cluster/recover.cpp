@@ -40,7 +40,7 @@ void confirm_report(Session& session, const Patience& patience) {
 }
 
 RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped,
-                      bool disks_gone) {
+                      bool disks_gone, bool trial) {
   session.require_cluster("recovering");
   Links& links = session.links;
   Retry retry(patience);
@@ -48,7 +48,7 @@ RecoverReport recover(Session& session, const Patience& patience, const std::set
   // The old catalog may serve between two tries, so only the first may replace it.
   for (Status first;;) {
     using Try = protocol::Recover::Try;
-    const protocol::Recover request{first.ok() ? Try::first : Try::again, stopped, disks_gone};
+    const protocol::Recover request{first.ok() ? Try::first : Try::again, stopped, disks_gone, trial};
     // A try ends with its connection, so each has its own.
     auto reply =
         await(links.start(first_to_answer(links, retry), Lane::single, request, {Millis::max(), 2s}));

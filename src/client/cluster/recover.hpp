@@ -20,9 +20,9 @@ struct RequireDisks {
 void admit_blank_folders(Links& links);
 
 /// `stopped` are silent nodes that the administrator knows not to be running. `disks_gone` says that the
-/// disks which nodes miss will not return.
+/// disks which nodes miss will not return. A `trial` on a copy of an archive leaves the original alone.
 RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped = {},
-                      bool disks_gone = false);
+                      bool disks_gone = false, bool trial = false);
 /// Call it once the user has the report. Until then, each recovery repeats it.
 void confirm_report(Session& session, const Patience& patience);
 

@@ -30,6 +30,16 @@ Membership members_for(const std::vector<commit::Group>& groups, const ClusterCo
   return membership_of(config.nodes);
 }
 
+archive::Counter holder_of(const ClusterConfig& config, const catalog::Claim& claim, std::uint64_t founding) {
+  const auto first = std::ranges::find(config.nodes, false, &NodeConfig::retired);
+  return {.incarnation = claim.incarnation,
+          .founding = founding,
+          .term = claim.term,
+          .holder = config.job ? archive::Holder::job : archive::Holder::site,
+          .name = config.job ? config.job->holder : to_string(first->address),
+          .note = config.job ? config.job->note : ""};
+}
+
 }  // namespace
 
 CoordinatorHost::CoordinatorHost(Resources& node, OwnArchive& archive, catalog::Catalog& catalog,
@@ -39,6 +49,7 @@ CoordinatorHost::CoordinatorHost(Resources& node, OwnArchive& archive, catalog::
       catalog_(catalog),
       relay_(relay),
       registry_(registry),
+      errands_(node, archive, router),
       old_members_(node.own().folder, node.links(), router) {
   router.on_notice<commit::Batch>([this](commit::Batch batch, const std::shared_ptr<net::Peer>& peer) {
     if (const auto held = term()) held->receive(std::move(batch), peer);
@@ -64,6 +75,7 @@ void CoordinatorHost::disconnected(std::uint64_t peer) {
 std::string CoordinatorHost::problem() const {
   if (!registry_.tenure()) return "it has not been added to the cluster; see `cairn add`";
   std::string problem = catalog_.status().problem;
+  if (const auto held = term(); held && problem.empty()) problem = held->problem();
   if (!problem.empty()) return problem;
   const std::lock_guard lock(mutex_);
   return trouble_.empty() ? "there is no coordinator yet" : "there is no coordinator: " + trouble_;
@@ -186,8 +198,9 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
       .replace_after = node_.config.replace_after,
       .seed = random_u64(),
       .versions_ahead = node_.config.versions_ahead,
-      .short_of_cores = active_nodes(members).size() >= nodes_per_busy_core * usable_cores()};
-  const auto held = std::make_shared<TermHost>(settings, std::move(ledger), metrics_);
+      .short_of_cores = active_nodes(members).size() >= nodes_per_busy_core * usable_cores(),
+      .holder = holder_of(node_.config, claim, ledger.cluster().founding)};
+  const auto held = std::make_shared<TermHost>(settings, std::move(ledger), node_.links(), metrics_);
   {
     const std::lock_guard lock(mutex_);
     term_ = held;

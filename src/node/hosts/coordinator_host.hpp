@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/catalog.hpp"
+#include "node/hosts/archive_errands.hpp"
 #include "node/hosts/relay_host.hpp"
 #include "node/hosts/term_host.hpp"
 #include "node/identity/own_archive.hpp"
@@ -20,6 +21,7 @@ class CoordinatorHost {
   }
   void stop() {
     thread_ = {};
+    errands_.stop();
     old_members_.stop();
   }
 
@@ -51,6 +53,7 @@ class CoordinatorHost {
   catalog::Catalog& catalog_;
   RelayHost& relay_;
   MapStore& registry_;
+  ArchiveErrands errands_;
   upgrade::Comparison old_members_;
   monitor::Metrics metrics_;
 

@@ -4,6 +4,7 @@
 
 #include "commit/protocol/timing.hpp"
 #include "monitor/event_log.hpp"
+#include "node/hosts/archive_errands.hpp"
 #include "node/hosts/reach_watch.hpp"
 
 namespace cairn::node {
@@ -11,6 +12,9 @@ namespace {
 
 constexpr Millis tick_period = 20ms;
 constexpr Millis longest_unreached = 4s;
+// A site's cluster has then found an outage. A job's may stay silent for hours, while questions would pile
+// up.
+constexpr Millis longest_silent = commit::Tenancy::outage_after + 2s;
 
 }  // namespace
 
@@ -41,6 +45,8 @@ void TermHost::disconnected(std::uint64_t peer) {
 
 void TermHost::ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply) {
   post([this, ask = std::move(ask), peer, reply = std::move(reply)]() mutable {
+    if (awake_ - held_ > longest_silent)
+      return reply(Status{Errc::unavailable, coordinator_.tenancy().problem()});
     askers_[++last_ticket_] = {peer, std::move(reply)};
     coordinator_.ask(last_ticket_, std::move(ask));
   });
@@ -66,6 +72,39 @@ void TermHost::send(commit::Output output) {
   }
 }
 
+std::string TermHost::problem() const {
+  const std::lock_guard lock(mutex_);
+  return problem_;
+}
+
+bool TermHost::holds_archive() {
+  const bool holds = coordinator_.holds_archive({lived_.read(), awake_});
+  commit::Tenancy& tenancy = coordinator_.tenancy();
+  // The next term starts halted, and has nothing left to say.
+  if (tenancy.superseded() && !coordinator_.outbox().writing())
+    fail(Errc::refused, "{}", commit::superseded_message);
+  for (commit::Tenancy::Order& order : tenancy.take_orders()) {
+    if (order.elsewhere) errand_node_ = nodes_.next_usable(errand_node_);
+    const auto done = [term = weak_from_this(), ticket = order.ticket,
+                       node = errand_node_](Result<commit::ErrandResult> result) {
+      const std::shared_ptr<TermHost> held = term.lock();
+      if (!held) return;
+      held->post([host = held.get(), ticket, node, result = std::move(result)] {
+        if (result.ok()) host->errand_node_ = node;
+        host->coordinator_.tenancy().hear(ticket, result);
+      });
+    };
+    nodes_.call(errand_node_, client::Lane::small, RunErrand{std::move(order.errand)}, {1min, 2s}, done);
+  }
+  const bool was_silent = awake_ - held_ > tick_period;
+  if (holds) held_ = awake_;
+  if (was_silent) {
+    const std::lock_guard lock(mutex_);
+    problem_ = holds ? "" : tenancy.problem();
+  }
+  return holds;
+}
+
 void TermHost::require_reach(catalog::Catalog& catalog) const {
   const auto recent = [this](Millis heard) { return awake_ - heard < longest_unreached; };
   const auto heard = [&](const auto& link) { return recent(link.second.heard); };
@@ -89,6 +128,8 @@ void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_to
   });
   Instant ticked = Clock::now();
   Instant stepped = ticked;
+  Millis unpassed{0};
+  holds_archive();
   while (!stop.stop_requested()) {
     std::this_thread::sleep_until(stepped + commit::timing::step_among(links_.size()));
     std::unique_lock lock(mutex_);
@@ -104,9 +145,12 @@ void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_to
       awake_ += std::min(elapsed, 5 * tick_period);
       catalog.require_term();
       require_reach(catalog);
-      coordinator_.pass(elapsed);
+      unpassed += elapsed;
     }
-    coordinator_.step();
+    if (holds_archive()) {
+      if (unpassed > 0ms) coordinator_.pass(std::exchange(unpassed, 0ms));
+      coordinator_.step();
+    }
     if (auto changes = coordinator_.outbox().begin_flush()) {
       auto done = std::make_shared<std::promise<void>>();
       written = done->get_future();
@@ -118,7 +162,8 @@ void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_to
         done->set_value();
       });
     }
-    send(coordinator_.outbox().release());
+    // Asked again, since the process may have paused.
+    if (holds_archive()) send(coordinator_.outbox().release());
   }
 }
 

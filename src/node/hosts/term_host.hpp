@@ -3,6 +3,7 @@
 
 #include <unordered_map>
 
+#include "base/lived_time.hpp"
 #include "catalog/catalog.hpp"
 #include "commit/coordinator.hpp"
 #include "monitor/metrics.hpp"
@@ -10,10 +11,11 @@
 
 namespace cairn::node {
 
-class TermHost {
+class TermHost : public std::enable_shared_from_this<TermHost> {
  public:
-  TermHost(const commit::Settings& settings, commit::Ledger ledger, monitor::Metrics& metrics)
-      : self_(settings.self), metrics_(metrics), coordinator_(settings, std::move(ledger)) {}
+  TermHost(const commit::Settings& settings, commit::Ledger ledger, client::Links& nodes,
+           monitor::Metrics& metrics)
+      : self_(settings.self), nodes_(nodes), metrics_(metrics), coordinator_(settings, std::move(ledger)) {}
 
   /// Returns when a stop is requested. Throws why the term has ended otherwise.
   /// Either way, `writer` is then done with the term's changes.
@@ -23,6 +25,8 @@ class TermHost {
   void receive(commit::Batch batch, std::shared_ptr<net::Peer> peer);
   void disconnected(std::uint64_t peer);
   void ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply);
+  /// Why it has been silent for a while, if it has.
+  std::string problem() const;
 
  private:
   struct Link {
@@ -39,14 +43,18 @@ class TermHost {
 
   void post(std::function<void()> event);
   void send(commit::Output output);
+  /// See Coordinator::holds_archive. It also sends nodes on the errands that are due.
+  bool holds_archive();
   /// The catalog's leader dials its members, so a term can outlast the others' reach.
   void require_reach(catalog::Catalog& catalog) const;
 
   const NodeId self_;
+  client::Links& nodes_;
   monitor::Metrics& metrics_;
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::condition_variable_any posted_;
   std::vector<std::function<void()>> events_;
+  std::string problem_;
 
   // Only the serving thread touches these.
   commit::Coordinator coordinator_;
@@ -54,6 +62,9 @@ class TermHost {
   std::unordered_map<commit::Ticket, Asker> askers_;
   commit::Ticket last_ticket_ = 0;
   Millis awake_{};  ///< The term's age, without this thread's own stalls.
+  LivedTime lived_;
+  Millis held_{};  ///< When it last held the archive, by awake_.
+  NodeId errand_node_ = self_;
 };
 
 }  // namespace cairn::node

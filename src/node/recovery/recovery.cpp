@@ -6,12 +6,14 @@
 #include "archive/incarnations.hpp"
 #include "archive/log.hpp"
 #include "archive/reserve.hpp"
+#include "archive/takeover.hpp"
 #include "archive/verdicts.hpp"
 #include "base/text.hpp"
 #include "client/cluster/recover.hpp"
 #include "commit/ledger/bootstrap.hpp"
 #include "commit/ledger/survivors.hpp"
 #include "node/identity/roll_call.hpp"
+#include "node/recovery/original.hpp"
 #include "node/recovery/unreadable.hpp"
 #include "upgrade/pending.hpp"
 
@@ -25,9 +27,6 @@ constexpr Millis probe_wait = 500ms;
 constexpr Millis founding_wait = 10min;
 // A node that is named as stopped may start, and serve unseen until the number is reserved.
 constexpr Millis names_last = 30s;
-constexpr Millis guard_period = 3s;
-constexpr Millis guard_wait = 10s;
-constexpr int veto_requests = 24;  ///< The wait for a veto grows by so many of the archive's round trips.
 constexpr std::string_view catalog_stake = "all that they have, or may still be acknowledging";
 
 /// Throws Refused if only a later release can read the records, which are then not lost.
@@ -74,17 +73,6 @@ void check_lineage(Resources& node, catalog::Catalog& catalog, const std::stop_t
        why);
 }
 
-/// The least of a few, since any may have been tried again.
-Millis round_trip(archive::Archive& archive, Incarnation reserved, const std::stop_token& stop) {
-  Millis least = Millis::max();
-  for (int sample = 0; sample < 3; ++sample) {
-    const Instant begun = Clock::now();
-    archive.size_of(archive::reservation_name(reserved), {.stop = stop});
-    least = std::min(least, std::chrono::floor<Millis>(Clock::now() - begun));
-  }
-  return least;
-}
-
 void report_new_catalog(const commit::Health& health, RecoverReport& report) {
   report.rebuilt_catalog = true;
   report.log_gap = health.log.founded_over_gap;
@@ -121,32 +109,7 @@ void Recoveries::disconnected(std::uint64_t peer) {
   if (auto command = commands_.extract(peer)) command.mapped().request_stop();
 }
 
-void Recoveries::stop() {
-  guard_thread_.stop();
-  thread_.stop();
-}
-
-// Those nodes may be cut off and wrongly named as stopped, or be another cluster that this one knows nothing
-// of.
-void Recoveries::guard() {
-  const RelayHost::Contact contact = relay_.contact();
-  if (!contact.in_touch || !contact.halted.empty() || Clock::now() < next_guard_.load() ||
-      !catalog_.status().member)
-    return;
-  next_guard_ = Instant::max();
-  guard_thread_.run([this, own = static_cast<Incarnation>(contact.coordinator.term >> 32)] {
-    (void)attempt([&] {
-      const archive::Patience patience{guard_wait, node_.stop()};
-      const Incarnation reserved = archive::list_incarnations(*node_.archive, patience).reserved;
-      if (reserved <= std::max(own, settled_) || !archive_.names_cluster(patience) ||
-          !catalog_answers(node_.stop()))
-        return;
-      archive::settle_recoveries(*node_.archive, own, reserved, true, patience);
-      settled_ = reserved;
-    });
-    next_guard_ = after(guard_period);
-  });
-}
+void Recoveries::stop() { thread_.stop(); }
 
 bool Recoveries::catalog_answers(const std::stop_token& stop) {
   const bool answers = attempt([&] { return node_.session.ask(query::Health{}, {probe_wait, stop}); }).ok();
@@ -168,30 +131,39 @@ bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
   return true;
 }
 
-bool Recoveries::decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop) {
+bool Recoveries::decide(Incarnation next, const protocol::Recover& request, const std::stop_token& stop) {
+  archive::Takeover takeover(*node_.archive, next, {.stop = stop});
   check_log(*node_.archive, stop);
   check_lineage(node_, catalog_, stop);
-  if (!is_lost(waits_.veto + veto_requests * round_trip(*node_.archive, next, stop), stop)) return false;
-  call_roll(node_.links(), stopped, catalog_stake, stop);
+  std::optional<Original> original;
+  if (!request.trial)
+    original.emplace(*node_.archive, node_.config.archive, next, archive::Patience{.stop = stop});
+  const Millis delay = std::max(takeover.holder_delay(), original ? original->holder_delay() : 0ms);
+  if (!is_lost(waits_.veto + delay, stop)) return false;
+  takeover.check({.stop = stop});
+  if (original) original->check({.stop = stop});
+  call_roll(node_.links(), request.stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;
-  catalog::Records records = first_records(catalog_.adopt(next, std::move(stopped), stop));
+  catalog::Records records = first_records(catalog_.adopt(next, request.stopped, stop));
   if (const RelayHost::Contact contact = relay_.contact();
       contact.coordinator.term != followed && contact.halted.empty())
     raise(catalog::overtaken());
   check_stop(stop);
 
+  if (original) {
+    original->win({.stop = stop});
+    original_report_ = original->report();
+  }
+
   // From here on, to end with the command would leave no catalog.
-  const archive::Patience patience{.stop = node_.stop()};
-  bool won = false;
-  archive::write_with_reserve(*node_.archive, patience,
-                              [&] { won = archive::win_verdict(*node_.archive, next, patience); });
-  if (!won) raise(catalog::overtaken());
+  takeover.win({.stop = node_.stop()});
   spdlog::warn("replacing the catalog with incarnation {}", next);
   catalog_.install(std::move(records), node_.stop());
   return true;
 }
 
-bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_token& stop) {
+bool Recoveries::replace_catalog(const protocol::Recover& request, const std::stop_token& stop) {
+  const std::set<NodeId>& named = request.stopped;
   const Instant names_end = after(names_last);
   Incarnation next = 0;
   auto replaced = attempt([&] {
@@ -214,7 +186,7 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
     });
     if (!named.empty() && Clock::now() > names_end)
       fail(Errc::unavailable, "the archive answered so late that the stopped nodes may have started");
-    return decide(next, named, stop);
+    return decide(next, request, stop);
   });
   // This spares the next election a write to the archive.
   if (next != 0 && !(replaced.ok() && replaced.value()))
@@ -226,12 +198,15 @@ bool Recoveries::replace_catalog(const std::set<NodeId>& named, const std::stop_
   for (client::Retry retry({founding_wait, stop});;) {
     const auto health = attempt([&] { return node_.session.ask(query::Health{}, {1s, stop}); });
     if (health.ok()) return true;
+    // Its coordinator looks for claims only once the catalog is founded.
+    auto holds = attempt([&] { return archive::check_claims(*node_.archive, next, {2s, stop}); });
+    if (holds.ok() && !holds.value()) fail(Errc::refused, "{}", commit::superseded_message);
     retry.again(health.failure());
   }
 }
 
 protocol::Recovered Recoveries::recover(const protocol::Recover& request, const std::stop_token& stop) {
-  if (request.which == protocol::Recover::Try::first) done_ = {};
+  if (request.which == protocol::Recover::Try::first) done_ = {}, original_report_.clear();
   auto ended = attempt([&] { try_recovery(request, stop); });
   if (ended.ok()) return std::exchange(done_, {});
   std::string changed = done_.report.rebuilt_catalog ? "the catalog has been rebuilt, " : "";
@@ -244,7 +219,7 @@ void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_
   RecoverReport& report = done_.report;
   if (!catalog_answers(stop)) {
     if (request.which == protocol::Recover::Try::first) {
-      report.rebuilt_catalog = replace_catalog(request.stopped, stop);
+      report.rebuilt_catalog = replace_catalog(request, stop);
     } else if (is_lost(0ms, stop)) {
       fail(Errc::aborted, "no catalog serves");
     }
@@ -259,6 +234,7 @@ void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_
   for (const auto& [run, versions] : health.log.unreported_losses)
     done_.lost[run].insert(versions.begin(), versions.end());
   if (report.rebuilt_catalog || health.log.unreported) report_new_catalog(health, report);
+  if (report.rebuilt_catalog && !original_report_.empty()) report.unknown += ". " + original_report_;
 }
 
 }  // namespace cairn::node

@@ -16,9 +16,6 @@ class Recoveries {
 
   /// Ends the recoveries that came over this connection.
   void disconnected(std::uint64_t peer);
-  /// Call it often. Each member of a catalog that serves makes void any recovery that other nodes have begun
-  /// on its archive.
-  void guard();
   void stop();
 
  private:
@@ -26,8 +23,8 @@ class Recoveries {
   void try_recovery(const protocol::Recover& request, const std::stop_token& stop);
   bool catalog_answers(const std::stop_token& stop);
   bool is_lost(Millis least_wait, const std::stop_token& stop);
-  bool replace_catalog(const std::set<NodeId>& named, const std::stop_token& stop);
-  bool decide(Incarnation next, catalog::Nodes stopped, const std::stop_token& stop);
+  bool replace_catalog(const protocol::Recover& request, const std::stop_token& stop);
+  bool decide(Incarnation next, const protocol::Recover& request, const std::stop_token& stop);
 
   Resources& node_;
   OwnArchive& archive_;
@@ -38,10 +35,8 @@ class Recoveries {
 
   std::mutex mutex_;
   std::map<std::uint64_t, std::stop_source> commands_;  ///< By connection.
-  std::atomic<Instant> next_guard_{};
-  protocol::Recovered done_;  ///< By the tries of the last command, and not yet reported.
-  Incarnation settled_ = 0;   ///< The guard has dealt with the reservations up to this one.
-  Pool guard_thread_{1};
+  protocol::Recovered done_;     ///< By the tries of the last command, and not yet reported.
+  std::string original_report_;  ///< Likewise.
   Pool thread_{1};
 };
 

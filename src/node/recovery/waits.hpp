@@ -1,7 +1,7 @@
 // How long a recovery waits for a catalog that may still be alive.
 #pragma once
 
-#include "base/clock.hpp"
+#include "archive/counter.hpp"
 
 namespace cairn::node {
 
@@ -12,8 +12,9 @@ struct RecoveryWaits {
   /// Long enough for a failover, a rejoin and a restart, so that a catalog which would come back is not
   /// replaced.
   Millis catalog = 20s;
-  /// From a reservation to its verdict, so that a cluster which serves from this archive can make it void.
-  Millis veto = 10s;
+  /// From a reservation to its verdict, so that a cluster which serves from this archive can make it void,
+  /// and the lease of one that is paused ends.
+  Millis veto = archive::takeover_wait;
 
   /// With CAIRN_CATALOG_WAIT and CAIRN_VETO_WAIT. Throws Invalid.
   static RecoveryWaits from_environment();

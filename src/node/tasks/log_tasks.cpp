@@ -8,6 +8,7 @@
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
 #include "archive/reserve.hpp"
+#include "archive/verdicts.hpp"
 #include "base/parallel_for.hpp"
 #include "client/cluster/record_copies.hpp"
 #include "commit/ledger/ancestry.hpp"
@@ -190,6 +191,10 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
   if (!task.drained.empty()) unwhole = std::async(find_unwhole);
   const archive::Incarnations listed = archive::list_incarnations(archive, patience);
   if (listed.with_head() > task.incarnation) return superseded(archive, task, patience);
+  // One that has won holds the archive before it has entered the log.
+  if (!task.appends && listed.reserved > task.incarnation &&
+      archive::settle_recoveries(archive, task.incarnation, 0, false, patience) > task.incarnation)
+    return superseded(archive, task, patience);
   const archive::NumberedEntry latest = latest_entry(archive, listed, head.get(), task, patience);
   commit::TaskResult result{.position = task.position};
   if (latest.entry.incarnation == 0) {

@@ -1,0 +1,1 @@
+# One holder of an archive

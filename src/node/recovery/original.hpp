@@ -1,0 +1,42 @@
+// The archive that a recovery's own is a copy of. Unless it is taken over too, the old hosts would serve from
+// it beside the new ones.
+#pragma once
+
+#include "archive/takeover.hpp"
+
+namespace cairn::node {
+
+/// A copy's counter names the original, but anybody may have written that. So the keys go only to the
+/// endpoint of `own`, and there is no way to an original at another.
+std::optional<ArchiveConfig> way_to_original(const archive::Counter& counter, const ArchiveConfig& own);
+
+class Original {
+ public:
+  /// Claims it, if there is one and it answers. `reserved` is the recovery's number in its own archive.
+  /// All methods throw as Takeover does.
+  Original(archive::Archive& copy, const ArchiveConfig& config, Incarnation reserved,
+           const archive::Patience& patience);
+  /// Makes a claim void that has not won.
+  ~Original();
+  Original(const Original&) = delete;
+  Original& operator=(const Original&) = delete;
+
+  /// As archive::Takeover's.
+  Millis holder_delay() const { return takeover_ ? takeover_->holder_delay() : 0ms; }
+  void check(const archive::Patience& patience);
+  void win(const archive::Patience& patience);
+  /// What the user must know of it, if there is one.
+  const std::string& report() const { return report_; }
+
+ private:
+  /// Adds to a refusal what the user can do.
+  void explain(const std::function<void()>& step) const;
+
+  std::string url_;  ///< As it may be shown.
+  std::string report_;
+  std::unique_ptr<archive::Archive> archive_;
+  Incarnation claim_ = 0;
+  std::optional<archive::Takeover> takeover_;
+};
+
+}  // namespace cairn::node

@@ -1,0 +1,141 @@
+"""Of the clusters on one archive, or on an archive and its copy, only one acknowledges commits."""
+
+import time
+from pathlib import Path
+
+import pytest
+from faults.cluster import Cluster, wait_for
+from support import KiB, REFUSED, UNAVAILABLE, Start, check, copy_in_use, newest, put, start_put
+
+SMALL = ("--nodes", 4, "--capacity", "256MiB")
+NODES = range(4)
+
+
+def with_one_version(start: Start, archive: Path) -> Cluster:
+    cluster = start(*SMALL, "--archive", archive)
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    wait_for("its counter", (archive / "counters" / "0000000001").exists)
+    return cluster
+
+
+def await_stopped(cluster: Cluster) -> None:
+    wait_for("it to stop", lambda: "so this one has stopped" in cluster.run("status", code=None).text)
+
+
+@pytest.mark.usual_waits
+def test_a_cluster_that_was_paused_through_a_recovery_acknowledges_nothing(start: Start,
+                                                                           tmp_path: Path) -> None:
+    old = with_one_version(start, tmp_path / "archive")
+    with old.paused(*NODES):
+        new = start(*SMALL, "--archive", tmp_path / "archive")
+        new.run("recover", "--yes")
+        put(new, "r", 2, 2 * KiB)
+        # They are waiting when the nodes wake. The archive's log has nothing yet of their runs.
+        late = [start_put(old, run, 2, KiB, "--timeout", "20s") for run in ("r", "a", "b")]
+        asked = old.spawn("newest", "r", "--timeout", "20s")
+        time.sleep(0.3)
+    for command in *late, asked:
+        command.finish(UNAVAILABLE)
+    await_stopped(old)
+    new.run("persist", "r", 2)
+    check(new, "r", 2, 2 * KiB)
+    wait_for("the old counter to go",
+             lambda: [path.name for path in (tmp_path / "archive" / "counters").iterdir()] == ["0000000002"])
+
+
+@pytest.mark.usual_waits
+def test_of_two_recoveries_at_once_one_goes_on_and_keeps_its_commit(start: Start, tmp_path: Path) -> None:
+    with_one_version(start, tmp_path / "archive").down()
+    rivals = [start(*SMALL, "--archive", tmp_path / "archive") for _ in range(2)]
+    recoveries = [rival.spawn("recover", "--yes") for rival in rivals]
+    codes = [recovery.finish(None).code for recovery in recoveries]
+    assert sorted(codes) == [0, REFUSED], [recovery.err for recovery in recoveries]
+    winner = rivals[codes.index(0)]
+    put(winner, "r", 2, KiB)
+    winner.run("persist", "r", 2)
+
+
+def test_a_successor_that_has_only_won_its_verdict_stops_the_holder(start: Start, tmp_path: Path) -> None:
+    cluster = with_one_version(start, tmp_path / "archive")
+    cluster.down()
+    reservation = tmp_path / "archive" / "incarnations" / "0000000002"
+    reservation.write_text("of a recovery on other hosts\n")
+    reservation.with_suffix(".verdict").write_text("won\n")
+    for _ in range(2):
+        cluster.up(code=None)
+        put(cluster, "r", 2, KiB, "--timeout", "20s", code=UNAVAILABLE)
+        await_stopped(cluster)
+        cluster.down()
+
+
+def test_a_site_commits_through_a_long_outage_and_a_failover_in_it(cluster: Cluster) -> None:
+    put(cluster, "r", 1, KiB)
+    cluster.run("persist", "r", 1)
+    with cluster.paused("archive"):
+        end, version = time.monotonic() + 9, 1
+        while time.monotonic() < end:
+            put(cluster, "r", version := version + 1, KiB)
+            time.sleep(0.5)
+        cluster.kill(cluster.coordinator())
+        put(cluster, "r", version + 1, KiB)
+    cluster.run("persist", "r", version + 1)
+
+
+def on_a_copy(start: Start, tmp_path: Path) -> Cluster:
+    return start(*SMALL, "--archive", copy_in_use(tmp_path / "archive", tmp_path / "copy"))
+
+
+def test_a_recovery_from_a_copy_stops_the_hosts_of_the_original(start: Start, tmp_path: Path) -> None:
+    old = with_one_version(start, tmp_path / "archive")
+    old.down()
+    new = on_a_copy(start, tmp_path)
+    assert "whose cluster no longer serves" in new.run("recover", "--yes").err
+    put(new, "r", 2, KiB)
+    old.up(code=None)
+    old.run("newest", "r", "--timeout", "20s", code=UNAVAILABLE)
+    await_stopped(old)
+
+    # It was a mistake, and nothing of the original is lost by it.
+    old.run("recover", "--yes")
+    check(old, "r", 1, KiB)
+
+
+@pytest.mark.usual_waits
+def test_a_copy_is_recovered_beside_a_live_original_only_as_a_trial(start: Start, tmp_path: Path) -> None:
+    old = with_one_version(start, tmp_path / "archive")
+    new = on_a_copy(start, tmp_path)
+    refusal = new.run("recover", "--yes", code=REFUSED).err
+    assert f'a copy of "{tmp_path / "archive"}"' in refusal and "--trial" in refusal and "serving" in refusal
+    claims = sorted((tmp_path / "archive" / "incarnations").glob("*.held"))
+    new.run("recover", "--yes", "--trial")
+    assert sorted((tmp_path / "archive" / "incarnations").glob("*.held")) == claims
+    put(old, "r", 2, KiB)
+    old.run("persist", "r", 2)
+    assert newest(new, "r") == 1
+
+
+def test_an_original_that_does_not_answer_is_named_and_left_alone(start: Start, tmp_path: Path) -> None:
+    old = with_one_version(start, tmp_path / "archive")
+    old.down()
+    new = on_a_copy(start, tmp_path)
+    away = (tmp_path / "archive").rename(tmp_path / "away")
+    stranger = with_one_version(start, tmp_path / "archive")
+    assert "Keep the old hosts from starting on it" in new.run("recover", "--yes").err
+    assert not list((tmp_path / "archive" / "incarnations").glob("*.held"))
+    stranger.down()
+
+    # Nothing can tell them of that recovery: they see just what they would after a trial.
+    (tmp_path / "archive").rename(tmp_path / "stranger")
+    away.rename(tmp_path / "archive")
+    old.up()
+    assert newest(old, "r") == 1
+
+
+def test_another_path_to_the_same_archive_is_no_copy(start: Start, tmp_path: Path) -> None:
+    with_one_version(start, tmp_path / "archive").down()
+    (tmp_path / "link").symlink_to(tmp_path / "archive")
+    new = start(*SMALL, "--archive", tmp_path / "link")
+    assert "copy" not in new.run("recover", "--yes").err
+    put(new, "r", 2, KiB)
+    new.run("persist", "r", 2)
