@@ -88,6 +88,15 @@ class Site:
             self.cluster.run("restore", self.run, version, target)
         return files_in(target)
 
+    def unsaved(self) -> dict[str, bytes]:
+        """The files that jobs have given back."""
+        folders = self.folder.glob(".cairn-extra-*/unsaved")
+        return {name: data for folder in folders for name, data in files_in(folder).items()}
+
+    def afresh(self) -> "Site":
+        """With another run and folder."""
+        return Site(self.cluster, f"{self.run}-2", self.folder.with_name(f"{self.folder.name}-again"))
+
     def left(self) -> list[str]:
         """All that is in the folder."""
         return sorted(os.listdir(self.folder))
@@ -106,9 +115,14 @@ def needs_no_stall(test: Callable[..., None]) -> Callable[..., None]:
             except AssertionError:
                 if not site.was_slow:
                     raise
-            site = Site(site.cluster, f"{site.run}-2", site.folder.with_name(f"{site.folder.name}-again"))
+            site = site.afresh()
         test(site=site, **others)
     return judged
+
+
+def complaints(output: str) -> list[str]:
+    """Cairn's messages, but for the one that lists a first checkpoint."""
+    return [line for line in output.splitlines() if "cairn: " in line and "the first checkpoint" not in line]
 
 
 def compiled(site: Site, name: str) -> Path:

@@ -10,7 +10,7 @@ from pathlib import Path
 
 import pytest
 
-from exec_support import PROGRAMS, Site, files_in, preloadable
+from exec_support import PROGRAMS, Site, complaints, files_in, preloadable
 from faults.cluster import BIN, Cluster, wait_for
 
 pytestmark = preloadable
@@ -28,14 +28,14 @@ def build(folder: Path, mpi: str, source: str, *flags: str) -> Path:
     return folder / "program"
 
 
-def check_restart(site: Site, flags: list[str], program: list[object], first: str) -> None:
+def check_restart(site: Site, flags: list[str], program: list[object], first: str, notes: int = 0) -> None:
     """`first` is the name of the first checkpoint."""
     plain = Site(site.cluster, site.run, site.folder.with_name("plain"), site.mpi, site.env)
     plain.launch(4, *program, 1)
     plain.launch(3, *program, 2, first)
 
     output = site.exec(4, flags, *program, 2, succeeds=False, DIE_AT="2")
-    assert len(site.saved()) == 1 and "cairn: " not in output, output
+    assert len(site.saved()) == 1 and len(complaints(output)) == notes, output
     assert not [file for file in site.folder.rglob("[!.]*") if file.is_file() and ".cairn-" not in str(file)]
     site.exec(3, flags, *program, 2)
     for step, version in enumerate(site.saved(), 1):
@@ -54,7 +54,8 @@ def test_h5py(shared: Cluster, run: str, tmp_path: Path, env: dict[str, str]) ->
 def test_romio_in_a_folder_that_calls_itself_nfs(shared: Cluster, run: str, tmp_path: Path) -> None:
     as_nfs = ["env", f"LD_PRELOAD={BIN.parent}/lib/libnetwork_folder.so"]
     site = Site(shared, run, tmp_path / "job", env=ROMIO, on_host=as_nfs)
-    check_restart(site, ONE_FILE, [build(tmp_path, "openmpi", "view.c")], "chk1")
+    # Unlike NFS, the folder refuses unaligned direct writes, so the job says that it keeps no copy.
+    check_restart(site, ONE_FILE, [build(tmp_path, "openmpi", "view.c")], "chk1", notes=1)
 
 
 @pytest.mark.parametrize(("mpi", "source", "flags", "exec_flags", "first"), [

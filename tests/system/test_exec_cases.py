@@ -84,7 +84,6 @@ def test_the_files_are_those_of_a_plain_run(site: Site, tmp_path: Path, case: st
     ("opened_after_the_end", "open: \"chk.2a\" is opened for writing after the sign"),
     ("opened_late_by_another", "\"chk.b\" is opened for writing after the sign"),
     ("next_begun_by_another", "\"chk.a\" is opened for writing after the sign"),
-    ("appends_at_once", "ranks 0 and 1 both changed byte 0"),
     ("long_name", "is too long for its stub"),
     ("all_by_a_child", "\"chk\" matches, but was made or changed behind the library's back"),
     ("never_closed", "\"chk.log\" is open for writing, so the checkpoint that has ended is not saved"),
@@ -107,6 +106,11 @@ def test_a_read_gets_a_small_write_that_came_before(site: Site, order: str) -> N
     output = site.exec(2, BY_MARKER, *CASES, f"small_read_by_a_{order}", succeeds=False)
     assert "was given b'abcc'" in output and "while rank 1 was changing it" in output, output
     assert site.saved() == []
+
+
+def test_appends_in_no_known_order_are_refused(site: Site) -> None:
+    assert "ranks 0 and 1 both changed byte 0" in refusal(site, "appends_at_once")
+    assert site.saved() == [1]
 
 
 def test_a_write_after_mpi_is_refused(site: Site) -> None:
@@ -193,7 +197,8 @@ def test_the_next_job_clears_up_only_after_its_own_run(site: Site) -> None:
     refusal(site, "folder_grows")
     assert {"chk.0", "chk.1"} < set(site.left())
     site.exec(2, [*BY_MARKER, "--history", "branch", "--take-over"], *CASES, "one_checkpoint")
-    assert site.left() == others and len(others) == 4
+    assert [name for name in site.left() if "-extra-" not in name] == others and len(others) == 4
+    assert site.unsaved() == {"chk.1/b": b"whole"}
 
 
 def test_ranks_that_do_not_share_their_folder_are_refused(site: Site) -> None:

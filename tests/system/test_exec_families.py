@@ -80,7 +80,8 @@ def test_every_listing_shows_the_programs_names(shared: Cluster, run: str, tmp_p
     site = Site(shared, run, tmp_path / "job")
     program = compiled(site, "listings")
     plain = Site(shared, run, tmp_path / "plain").launch(1, program)
-    assert sorted(site.exec(1, FLAGS, program).splitlines()) == sorted(plain.splitlines())
+    lines = site.exec(1, FLAGS, program).splitlines()
+    assert sorted(line for line in lines if "the first checkpoint" not in line) == sorted(plain.splitlines())
     assert plain.count(" found ") > 20
     other = Site(shared, run + "-words", tmp_path / "words")
     assert "wordexp: this call cannot list" in other.exec(1, FLAGS, program, "chk/*", succeeds=False)

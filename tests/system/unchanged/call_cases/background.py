@@ -21,12 +21,7 @@ def reach(point: str) -> None:
 
 def after_two_checkpoints(work: Callable[[], object],
                           before_close: Callable[[MPI.File], object] = id) -> None:
-    # Only a barrier can commit the second, as the watchers would wait for rank 1 to give a sign again.
-    if WORLD.rank == 0:
-        Path("chk.1").write_text("first")
-    WORLD.Barrier()
-    Path("done").write_text("")
-    WORLD.Barrier()
+    save("chk.1", "first")
     file = open_together("chk.2", MPI.MODE_WRONLY)
     file.Write_at_all(WORLD.rank * LARGE, bytes([WORLD.rank]) * LARGE)
     before_close(file)

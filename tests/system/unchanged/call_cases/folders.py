@@ -138,21 +138,6 @@ def marks_after_a_barrier() -> None:
 
 
 @case
-def deletes_checkpoints() -> None:
-    save("chk.1")
-    save("chk.2")
-    for name in sys.argv[3:]:
-        os.remove(name)
-    if sys.argv[2] == "aborts":
-        WORLD.Abort(1)
-    if sys.argv[2] == "saves":
-        WORLD.Barrier()
-        save("chk.3")
-    while sys.argv[2] == "computes" and not os.path.exists("enough"):
-        time.sleep(0.01)
-
-
-@case
 def has_a_note_in_each_folder() -> None:
     got(sorted(map(str, Path().glob("chk*"))))
     step = len([file.read_text() for file in Path().glob("chk.*/state")]) + 1
@@ -165,13 +150,8 @@ def has_a_note_in_each_folder() -> None:
 def alternates() -> None:
     for name in "chk_odd.h5", "chk_even.h5":
         write_and_rename(name)
-
-
-@case
-def only_deletes() -> None:
-    for name in sys.argv[2:]:
-        got(Path(name, "state").read_text())
-        shutil.rmtree(name)
+        for _ in range(int(sys.argv[2])):
+            WORLD.Barrier()
 
 
 @case
@@ -232,12 +212,16 @@ def deletes_before_it_writes() -> None:
 
 
 @case
-def marks_as_unfinished() -> None:
+def locks_its_first() -> None:
+    Path("chk.1.busy").touch()
     save("chk.1")
-    Path("chk.2.busy").touch()
-    save("chk.2")
-    for name in sys.argv[2:]:
-        os.remove(name)
+    os.remove("chk.1.busy")
+
+
+@case
+def replaces_a_real_one_by_halves() -> None:
+    os.remove("chk.0")
+    writes_each_field()
 
 
 @case

@@ -5,7 +5,8 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from call_cases.kit import CASES, LARGE, WORLD, case, create, end, first_alone, got, in_turn, open_together
+from call_cases.kit import (CASES, LARGE, WORLD, case, create, end, first_alone, got, in_turn, open_together,
+                            save)
 
 
 @case
@@ -28,6 +29,7 @@ def race_with_truncation() -> None:
 
 @case
 def appends_at_once() -> None:
+    save("chk.large", "x" * (5 << 20))  # The stub of a small one has its size at once, which orders them.
     with open("chk", "ab", buffering=0) as file:
         file.write(b"the same")
         Path(f"wrote{WORLD.rank}").touch()

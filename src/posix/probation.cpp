@@ -1,0 +1,128 @@
+#include "posix/probation.hpp"
+
+#include <fcntl.h>
+
+#include "base/text.hpp"
+#include "posix/job.hpp"
+
+namespace cairn::posix {
+namespace {
+
+bool is_digit(char letter) { return letter >= '0' && letter <= '9'; }
+
+/// What the names of one file in each checkpoint share.
+std::string kind_of(std::string_view name) {
+  std::string kind(name);
+  std::erase_if(kind, [](char letter) { return is_digit(letter) || letter == '.'; });
+  return '/' + kind;
+}
+
+std::string digits_of(std::string name) {
+  std::erase_if(name, std::not_fn(is_digit));
+  return name;
+}
+
+}  // namespace
+
+bool sets_aside(std::string_view from, std::string_view to) {
+  const std::string kind = kind_of(from);
+  auto next = kind.begin();
+  for (const char letter : kind_of(to)) next += next != kind.end() && *next == letter ? 1 : 0;
+  return next == kind.end();
+}
+
+void Probation::fail_halved(const std::string& step) const {
+  const VersionId version = *job_.committed.last();
+  job_.stubs.set(Mark::halved, 0);
+  fail(Errc::refused,
+       "{} after the first commit, and seems to be part of that checkpoint. If so, name its last step with "
+       "--end, or give --writers all if ranks take turns. If the next begins so, give --writers any{}",
+       step, job_.committed.doubt(version));
+}
+
+bool Probation::resumes() {
+  if (stage_ != Stage::after_commit || was_prompt_) return false;
+  const bool follows = job_.barriers <= job_.committed_at.barriers + 1;
+  was_prompt_ = follows && Clock::now() - job_.committed_at.time < straight_after;
+  return follows;
+}
+
+// A rank may take long to gather a checkpoint's next block, but not to write the same file anew.
+bool Probation::has_computed(bool rewrites) const {
+  const std::uint64_t barriers = job_.barriers - busy_.barriers;
+  return barriers >= 10 || Clock::now() - busy_.time >= (rewrites || barriers > 0 ? straight_after : 60s);
+}
+
+void Probation::note_opening(const std::string& name, int flags) {
+  if (stage_ == Stage::passed) return;
+  const std::string kind = kind_of(name);
+  if (stage_ == Stage::before_commit) {
+    if (kinds_.empty()) first_kind_ = kind;
+    kinds_.insert(kind);
+    const bool by_close = job_.settings.end == End::close;
+    const bool rewrites = closed_.contains(name);
+    if ((flags & O_APPEND) != 0 || !closed_.contains(kind) ||
+        !(has_computed(rewrites) || (by_close && rewrites && (flags & O_TRUNC) != 0)) || has_sign(job_))
+      return;
+    fail(Errc::refused,
+         "{} seems to begin a second checkpoint, but the sign that --end names has not come; {}", quote(name),
+         by_close
+             ? "--end close is for MPI_File_close by all ranks, so give --end the name of the file that is "
+               "closed last"
+             : "correct --end, or put first a --match for a file that each checkpoint has once");
+  }
+  if (resumes() && !kinds_.contains(kind)) {
+    stray_ = name;
+    if (*was_prompt_ && !digits_of(name).empty() && digits_of(name) == digits_of(sign_))
+      fail_halved(quote(name) + " comes");
+  } else if (!stray_.empty() && kind == first_kind_ && !has_sign(job_)) {
+    fail_halved(quote(stray_) + " comes");
+  }
+}
+
+void Probation::note_close(const std::string& name) {
+  busy_ = {.barriers = job_.barriers};
+  if (stage_ == Stage::before_commit && matched_part(job_.settings.match.front(), name))
+    closed_.insert({name, kind_of(name)});
+}
+
+void Probation::note_sign(const std::string& name) {
+  if (stage_ == Stage::before_commit) kinds_.insert(kind_of(sign_ = name));
+  if (stage_ != Stage::after_commit) return;
+  resumes();
+  // Under any other --end, each of a checkpoint's files may give a sign.
+  const bool has_one_name = name == job_.settings.end_pattern;
+  const bool has_files = job_.signs.opened > 0 || job_.settings.end == End::rename;
+  if (*was_prompt_ && has_files && !has_one_name && !kinds_.contains(kind_of(name)))
+    fail_halved(quote(name) + " comes");
+  stray_.clear();
+}
+
+void Probation::note_renaming(const std::string& from, const std::string& to) {
+  if (!resumes() || sets_aside(from, to)) return;
+  stray_ = to;
+  if (*was_prompt_) fail_halved(fmt::format("{} becomes {}", quote(from), quote(to)));
+}
+
+void Probation::note_deletion(const std::string& name, bool is_empty_and_saved) {
+  if (name == stray_) stray_.clear();
+  // A program that makes room deletes the marker of a whole checkpoint first. Any other is a lock.
+  if (is_empty_and_saved && !job_.names.is_end(name) && resumes() && *was_prompt_)
+    fail_halved(quote(name) + " is deleted");
+}
+
+void Probation::note_meeting(bool is_busy, bool is_last) {
+  if (stage_ == Stage::passed) return;
+  if (is_busy) busy_ = {.barriers = job_.barriers};
+  if (stray_.empty() || !*was_prompt_) return;
+  if (is_last || (job_.barriers >= busy_.barriers + 3 && Clock::now() - busy_.time > straight_after))
+    fail_halved(quote(stray_) + " comes");
+}
+
+void Probation::note_commit() {
+  const bool is_first = stage_ == Stage::before_commit && job_.settings.writers != Writers::any;
+  stage_ = is_first ? Stage::after_commit : Stage::passed;
+  closed_.clear();
+}
+
+}  // namespace cairn::posix
