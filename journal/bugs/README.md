@@ -427,6 +427,7 @@ Each file tells of one bug, or a few of a kind: how it was found, its cause, and
 
 ## Recovery, backups and the catalog
 
+- [`recover` counted none of the losses that it logged](recover-counts-none-of-the-losses-it-logs.md)
 - [`recover` gives up a readable version whose base is lost](recover-gives-up-a-readable-heir.md)
 - [A move leaves the record copies of pruned versions](move-leaves-copies-of-pruned-records.md)
 - [`recover --older-archive` ends before versions show as lost](older-archive-ends-before-versions-are-lost.md)

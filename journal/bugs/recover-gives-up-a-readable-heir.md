@@ -5,5 +5,5 @@
 - **The promise.** [Recovery](../../docs/admin/recovery.md) "keeps every committed version that can still be read". [The guide to changes](../../docs/guides/changes.md) allows the loss of a lost base's heir, and the fault is beyond what parity covers.
 - **Cause.** `can_be_read` asks that each borrowed segment can be decoded whole. A reader needs only the data shards on which its frames lie.
 - **Tried and undone.** Without that check, `recover` kept all six heirs, among them two that could not be read. Once the archive was back, `persist` failed for each and all six turned `lost`, as the archive cannot get a whole borrowed segment. Four could still be read, and `status` named six restart points at risk.
-- **Open.** So a check by frames would not be enough. The drain would have to store the surviving frames as a new segment, and write the heir's index anew. That is a new path for data, and was not built.
-- **Test.** `recover-gives-up-a-readable-heir` in `tests/known_bugs/scripts`.
+- **Fix.** Recovery judges by frames, and keeps what is left of each segment as a [remnant](../remnants.md). I had thought that the heir's index must be written anew, but the frames can stay in their places.
+- **Test.** `test_an_heir_is_judged_by_the_frames_that_it_borrows`.

@@ -84,6 +84,10 @@ Extent get_extent(serial::Reader& in) {
   return extent;
 }
 
+FrameRef frames_of(const Extent& extent) {
+  return {extent.segment, extent.offset, std::reduce(extent.frames.begin(), extent.frames.end())};
+}
+
 void check_end(const serial::Reader& in) {
   if (!in.done()) fail(Errc::corrupt, "an index entry has bytes after its end");
 }
@@ -234,10 +238,10 @@ Extent parse_extent(std::string_view value) {
 Contents contents_of(std::string_view index_key, std::string_view value) {
   const auto of_array = parse_array_key(index_key);
   if (of_array ? of_array->role == Role::extent : index_key.starts_with(extent_kind))
-    return {.segment = parse_extent(value).segment};
+    return {.frames = frames_of(parse_extent(value))};
   if (of_array ? of_array->role != Role::box : !index_key.starts_with(block_kind)) return {};
   const BlockEntry entry = parse_block(value);
-  return {1, entry.size, entry.first ? std::optional(entry.first->segment) : std::nullopt};
+  return {1, entry.size, entry.first ? std::optional(frames_of(*entry.first)) : std::nullopt};
 }
 
 std::optional<SegmentRef> segment_named_by(std::string_view index_key, std::string_view value) {

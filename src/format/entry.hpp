@@ -71,7 +71,7 @@ Extent parse_extent(std::string_view value);
 struct Contents {
   std::uint64_t blocks = 0;
   std::uint64_t bytes = 0;
-  std::optional<SegmentRef> segment;
+  std::optional<FrameRef> frames;
 };
 Contents contents_of(std::string_view index_key, std::string_view value);
 

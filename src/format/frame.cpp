@@ -85,14 +85,29 @@ class Contest {
   std::size_t size_;
 };
 
+bool is_possible(const FrameSizes& sizes) {
+  return sizes.raw > 0 && sizes.raw <= limits::wide_frame_bytes && sizes.stored > frame_header_bytes &&
+         sizes.stored <= sizes.raw + frame_overhead_bytes;
+}
+
+bool is_gap(ByteView frame) { return load<Codec>(&frame[codec_at]) == Codec::gap; }
+
+/// The stored length of the frame that starts there and passes its checksum, or 0.
+std::uint32_t sound_length(ByteView bytes, std::uint32_t seed) {
+  if (bytes.size() <= frame_header_bytes || load<std::uint8_t>(&bytes[version_at]) != version) return 0;
+  FrameSizes sizes;
+  load_fields(&bytes[checksum_bytes], sizes.stored, sizes.raw);
+  const bool sound =
+      is_possible(sizes) && sizes.stored <= bytes.size() &&
+      crc32c(bytes.first(sizes.stored).subspan(checksum_bytes), seed) == load<std::uint32_t>(bytes.data());
+  return sound ? sizes.stored : 0;
+}
+
 FrameSizes stated_sizes(ByteView bytes) {
   if (bytes.size() < frame_header_bytes) fail(Errc::corrupt, "a frame's header is cut short");
   FrameSizes sizes;
   load_fields(&bytes[checksum_bytes], sizes.stored, sizes.raw);
-  if (sizes.raw == 0 || sizes.raw > limits::wide_frame_bytes || sizes.stored <= frame_header_bytes ||
-      sizes.stored > sizes.raw + frame_overhead_bytes) {
-    fail(Errc::corrupt, "a frame's header has impossible sizes");
-  }
+  if (!is_possible(sizes)) fail(Errc::corrupt, "a frame's header has impossible sizes");
   return sizes;
 }
 
@@ -229,6 +244,8 @@ void decode_frame(ByteView bytes, ByteSpan out) {
       return decode_split(body, Type::c64, out);
     case Codec::split_c128:
       return decode_split(body, Type::c128, out);
+    case Codec::gap:
+      fail(Errc::corrupt, "a frame was lost with its version");
   }
   fail(Errc::refused, "a frame uses a codec that this Cairn does not know: upgrade it");
 }
@@ -236,9 +253,44 @@ void decode_frame(ByteView bytes, ByteSpan out) {
 void check_decoding(ByteView bytes) {
   while (!bytes.empty()) {
     const FrameSizes sizes = frame_sizes(bytes);
-    decode_frame(bytes, Buffer::allocate(sizes.raw).span());
+    if (!is_gap(bytes)) decode_frame(bytes, Buffer::allocate(sizes.raw).span());
     bytes = bytes.subspan(sizes.stored);
   }
+}
+
+// A checksum is bound to its frame's place, so it also shows where the next sound frame starts.
+void fill_gaps(ByteSpan bytes, const SegmentId& segment) {
+  const auto size = static_cast<std::uint32_t>(bytes.size());
+  const auto sound_at = [&](std::uint32_t at) {
+    return sound_length(bytes.subspan(at), frame_seed(segment, at));
+  };
+  for (std::uint32_t at = 0; at < size;) {
+    if (const std::uint32_t length = sound_at(at); length > 0) {
+      at += length;
+      continue;
+    }
+    std::uint32_t end = at + frame_header_bytes + 1;
+    if (end > size) fail(Errc::corrupt, "a segment ends within a frame's header");
+    while (end < size && sound_at(end) == 0) ++end;
+    while (at < end) {
+      const std::uint32_t length = end - at > 2 * limits::frame_bytes ? limits::frame_bytes : end - at;
+      const ByteSpan body = bytes.subspan(at + frame_header_bytes, length - frame_header_bytes);
+      std::ranges::fill(body, std::byte{0});
+      const FrameBody gap{Codec::gap, static_cast<std::uint32_t>(body.size()), body};
+      std::ranges::copy(frame_header(gap, crc32c(body), frame_seed(segment, at)), &bytes[at]);
+      at += length;
+    }
+  }
+}
+
+std::vector<std::pair<std::uint32_t, std::uint32_t>> gaps_in(ByteView bytes) {
+  std::vector<std::pair<std::uint32_t, std::uint32_t>> gaps;
+  for (std::uint32_t at = 0; at < bytes.size();) {
+    const std::uint32_t end = at + frame_sizes(bytes.subspan(at)).stored;
+    if (is_gap(bytes.subspan(at))) gaps.emplace_back(at, end);
+    at = end;
+  }
+  return gaps;
 }
 
 }  // namespace cairn::format

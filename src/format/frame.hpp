@@ -6,6 +6,7 @@
 
 #include <array>
 #include <memory>
+#include <vector>
 
 #include "format/segment.hpp"
 
@@ -39,8 +40,9 @@ constexpr std::uint32_t frame_seed(const SegmentId& segment, std::uint32_t offse
   return static_cast<std::uint32_t>(mix(hash_of(segment) + offset));
 }
 
-/// The last two hold complex numbers: all real parts and then all imaginary ones, by zstd or prediction.
-enum class Codec : std::uint8_t { raw, zstd, predicted, modelled, split_c64, split_c128 };
+/// The split ones hold complex numbers: all real parts and then all imaginary ones, by zstd or prediction.
+/// A gap stands where frames were lost, and cannot be decoded.
+enum class Codec : std::uint8_t { raw, zstd, predicted, modelled, split_c64, split_c128, gap };
 
 /// What follows a frame's header. It does not depend on the frame's place.
 struct FrameBody {
@@ -87,7 +89,12 @@ FrameSizes frame_sizes(ByteView bytes);
 /// any input and any thread. Throws Corrupt, or Refused for a codec from a newer format.
 void decode_frame(ByteView bytes, ByteSpan out);
 /// Decodes checked frames that lie end to end, which shows what their checksums cannot: a fault of the
-/// encoder.
+/// encoder. It passes over gaps.
 void check_decoding(ByteView bytes);
+
+/// Puts gaps in the place of all but the frames that pass their checksums, so that the whole segment passes.
+void fill_gaps(ByteSpan bytes, const SegmentId& segment);
+/// Where the gaps among checked frames begin and end.
+std::vector<std::pair<std::uint32_t, std::uint32_t>> gaps_in(ByteView bytes);
 
 }  // namespace cairn::format

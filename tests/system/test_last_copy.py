@@ -190,7 +190,7 @@ def test_verify_of_everything_goes_on_past_those_shards(start: Start) -> None:
         cluster.run("wait")
         cluster.kill(max(node_statuses(cluster), key=lambda node: int(node["used_bytes"]))["node"])
         checked = json.loads(cluster.run("verify", "--json", code=UNAVAILABLE).out)
-        assert [one["run"] for one in checked] == ["z"]
+        assert {one["run"]: "incomplete" in one for one in checked} == {"r": True, "z": False}
 
 
 def test_verify_reports_a_rotten_evicted_version_beside_a_dead_node(start: Start) -> None:

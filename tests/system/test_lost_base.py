@@ -1,7 +1,9 @@
 """What an heir borrows from a base that a recovery has given up."""
 
+import random
 import shutil
 
+import pytest
 from faults.cluster import Cluster
 from support import (ABORTED, NOT_FOUND, UNAVAILABLE, KiB, MiB, block, content, drain_held, shard_files,
                      start_put)
@@ -83,3 +85,41 @@ def test_an_heir_that_outlives_two_bases_in_turn_keeps_what_it_borrows(cluster: 
         assert recover(cluster) == [2]
         replace_three_disks_in_turn(cluster)
         assert cluster.run("get", "r", 3, "kept").out == content("r", 1, MiB, "kept")
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_an_heir_is_judged_by_the_frames_that_it_borrows(cluster: Cluster, seed: int) -> None:
+    """Three of six nodes lose their shards, so no segment of a base is whole. `get` is the model."""
+    draw = random.Random(seed)
+    runs = {f"run{number}": draw.choice([2 * KiB, 100 * KiB, 300 * KiB]) for number in range(24)}
+
+    def reads(run: str, *where: object) -> bool:
+        right = {"kept": content(run, 1, runs[run], "kept"), "replaced": b"new"}
+        return all(cluster.run("get", run, 2, key, *where, code=None).out == right[key] for key in right)
+
+    with drain_held(cluster):
+        for run, size in runs.items():
+            blocks = [block(cluster, "kept", content(run, 1, size, "kept")),
+                      block(cluster, "replaced", content(run, 1, 2 * MiB, "replaced"))]
+            cluster.run("put", run, 1, *draw.sample(blocks, 2), "--job", "job")
+            cluster.run("put", run, 2, block(cluster, "replaced", b"new"), "--base", 1, "--job", "job")
+        gone = draw.sample(range(6), 3)
+        cluster.kill(*range(6))
+        for node in gone:
+            shutil.rmtree(cluster.node_dir(node) / "shards")
+        cluster.up(code=None)
+        cluster.wait_serving()
+        readable = [run for run in runs if reads(run)]
+        assert readable
+        lost = {(one["run"], one["version"]) for one in cluster.json("recover", "--yes")["lost"]}
+        assert lost == {(run, 1) for run in runs} | {(run, 2) for run in runs if run not in readable}
+        assert recover(cluster) == []
+        assert all(map(reads, readable))
+    for run in readable:
+        cluster.run("persist", run, 2)
+        cluster.run("verify", run, 2)
+        assert reads(run, "--archive", cluster.dir / "cluster.toml")
+    cluster.run("evict", readable[0], 2)
+    cluster.run("stage", readable[0], 2)
+    assert reads(readable[0])
+    cluster.wait_status("health", lambda now: now["healthy"])

@@ -64,6 +64,23 @@ def test_each_is_looked_for_before_the_gap_is_mended(cluster: Cluster, archive: 
     wait_for("all that the buffer has to be drained again", lambda: all(map(is_in_archive, buffered)))
     if upset != "node down":
         wait_state(cluster, "r", 1, "lost")
+    assert order.text.splitlines() == ([] if upset == "node down" else ["lost: version 1 of r"])
+    assert ("version 1 of r may be lost" in order.err) == (upset == "node down")
+
+
+def test_the_order_names_what_is_lost_though_nothing_drains(cluster: Cluster, archive: Path) -> None:
+    for version in range(1, 4):
+        put_cold(cluster, "r", version, KiB)
+    older = set(archive.glob("data/*"))
+    for version in range(4, 24):  # The buffer has these, but their uploads fail.
+        put(cluster, "r", version, KiB)
+    cluster.run("persist", "r", "newest")
+    for folder in set(archive.glob("data/*")) - older:
+        (archive.with_name("backup") / "data" / folder.name).touch()
+    restore(cluster, archive)
+    lost = cluster.json("recover", "--older-archive", "--timeout", "180s")["lost"]
+    assert lost == [{"run": "r", "version": version} for version in (1, 2, 3)]
+    assert [entry["version"] for entry in cluster.json("ls", "r") if entry["state"] == "lost"] == [1, 2, 3]
 
 
 @pytest.mark.parametrize("recovered", [False, True])

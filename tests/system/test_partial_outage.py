@@ -30,6 +30,8 @@ class Relay:
         self.flowing.set()
         self.denied = b""
         self.bad: set[bytes] = set()  # Objects that fail until they are written again.
+        self.cures = True  # Otherwise they go on failing.
+        self.uploads_of_bad = 0
         self.bad_methods = {b"HEAD", b"GET"}
         self.bad_answer = b"500 Error", b"InternalError"
         self.latency = 0.0
@@ -66,8 +68,9 @@ class Relay:
                         head = b"HTTP/1.1 %s\r\nContent-Length: %d\r\n\r\n" % (status, len(body))
                         near.sendall(head + body)
                         return
-                    if asked[1] == b"PUT":
-                        self.bad.discard(asked[2])
+                    if asked[1] == b"PUT" and asked[2] in self.bad:
+                        self.uploads_of_bad += 1
+                        self.bad -= {asked[2]} if self.cures else set()
                 if side is near and data.startswith((b"HEAD ", b"GET ")):
                     if self.denied and self.denied in data.split(b"\r\n")[0]:
                         near.sendall(b"HTTP/1.1 403 Forbidden\r\nContent-Length: 0\r\n\r\n")

@@ -19,7 +19,9 @@ def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start, lost_again: b
     cluster.wipe(*NODES)
     cluster.set_archive("rate=0")
     cluster.up(code=None)
-    assert "version 5 of" in cluster.run("recover", "--yes").err
+    report = cluster.run("recover", "--yes")
+    assert "version 5 of" in report.err
+    assert "lost: version 5 of r\n" in report.text and "at least 1." in report.text
     if lost_again:
         cluster.wipe(*NODES)
         for node in NODES:

@@ -4,12 +4,14 @@
 #include "client/cluster/verify_protocol.hpp"
 #include "client/tiers/census.hpp"
 #include "client/tiers/tiers.hpp"
+#include "client/tiers/unverified.hpp"
 #include "client/tiers/walk.hpp"
 
 namespace cairn::client {
 namespace {
 
 constexpr Millis longest_silence = 15s;
+constexpr Millis log_patience = 3s;
 
 bool whole(const VerifyReport& report) {
   return report.bad_shards + report.bad_archive_segments + report.unreadable_segments == 0;
@@ -18,8 +20,8 @@ bool whole(const VerifyReport& report) {
 struct Verifier {
   Context& context;
   Status& hidden;  ///< Why it is not known whether what is bad in the archive has a good copy.
+  VerifyReport& report;
   Owners owners{context};
-  VerifyReport report;
   std::map<TxnId, std::uint64_t> missing;  ///< Shards, by the version that wrote them.
   std::map<TxnId, Status> unchecked;       ///< Why some of those that a version wrote could not be read.
   std::optional<Instant> waits_until;
@@ -70,8 +72,7 @@ struct Verifier {
   }
 };
 
-VerifyReport verify_bare(Context& context, const commit::Record& record) {
-  VerifyReport report;
+void verify_bare(Context& context, const commit::Record& record, VerifyReport& report) {
   for_segments(context, record, [&](const format::SegmentRef& segment) {
     return
         [&,
@@ -87,24 +88,22 @@ VerifyReport verify_bare(Context& context, const commit::Record& record) {
           ++report.unreadable_segments;
         };
   });
-  return report;
 }
 
-VerifyReport verify_tiers(Context& context, const commit::Record& record, Status& hidden) {
-  Verifier verifier{context, hidden};
+void verify_tiers(Context& context, const commit::Record& record, VerifyReport& report, Status& hidden) {
+  Verifier verifier{context, hidden, report};
   for_segments(context, record, [&](const format::SegmentRef& segment) { return verifier.start(segment); });
   // Shards may go once their version is persisted, which it may have become meanwhile.
   Owners now(context);
   for (const auto& [owner, missing] : verifier.missing) {
-    if (now.unpersisted(owner)) verifier.report.bad_shards += missing;
+    if (now.unpersisted(owner)) report.bad_shards += missing;
   }
   // Silence is no damage, and no proof that there is none.
   for (const auto& [owner, why] : verifier.unchecked) {
-    if (!whole(verifier.report) || !now.unpersisted(owner)) continue;
+    if (!whole(report) || !now.unpersisted(owner)) continue;
     fail(Errc::unavailable, "every byte of {} can be read, but some of its shards could not be checked: {}",
          commit::name_of(record), why.message);
   }
-  return verifier.report;
 }
 
 void verify_log(Context& context, const commit::Record& record) {
@@ -114,20 +113,53 @@ void verify_log(Context& context, const commit::Record& record) {
   if (!log.ok()) raise(log);
 }
 
+// If it does, what has failed is this version's own, and no outage.
+bool log_answers(Context& context, const commit::Record& record) {
+  const Millis patience = std::min(context.options.timeout, log_patience);
+  Links& links = context.session.links;
+  const auto asked = attempt([&] {
+    if (context.session.archive) return void(context.session.archive->check_log(patience));
+    const protocol::VerifyLog request{record.root.segment, patience};
+    await(links.start(owner_of(links, record.root.segment.id), Lane::bulk_read, request)).value();
+  });
+  return asked.ok() || asked.code() == Errc::corrupt;
+}
+
 }  // namespace
 
 VerifyReport verify(Context& context, const commit::Record& record) {
   Status hidden;
-  const VerifyReport report =
-      context.session.archive ? verify_bare(context, record) : verify_tiers(context, record, hidden);
+  VerifyReport report;
+  const auto walked = attempt([&] {
+    context.session.archive ? verify_bare(context, record, report)
+                            : verify_tiers(context, record, report, hidden);
+  });
+  if (!walked.ok()) {
+    const bool unread =
+        walked.code() == Errc::unavailable || walked.code() == Errc::refused || walked.code() == Errc::io;
+    if (!unread || record.state != State::persisted || !log_answers(context, record)) raise(walked.failure());
+    hidden = walked.failure();
+  }
   if (report.bad_archive_segments > 0) check_not_pruned(context, record);
   // The cluster takes no client's word for a loss, or for its end. It looks for itself, and mends what it
   // can.
   if (!context.session.archive && (report.bad_archive_segments > 0 || record.loss))
     context.ask(commit::query::CheckArchived{record.txn, random_u64(), true});
-  if (!hidden.ok() && report.unreadable_segments == 0)
-    fail(Errc::corrupt, "{} is damaged in the archive, and no other copy can be reached now: {}",
-         commit::name_of(record), hidden.message);
+  const std::string name = commit::name_of(record);
+  if (!walked.ok()) {
+    const std::string why = fmt::format(
+        "{} {}, though the archive answers: {}", name,
+        whole(report) ? "cannot be checked" : "is damaged, and cannot be checked to its end", hidden.message);
+    if (!whole(report)) throw PartlyVerifiedAs<Errc::corrupt>(why, report);
+    if (hidden.code == Errc::refused) throw PartlyVerifiedAs<Errc::refused>(why, report);
+    throw PartlyVerifiedAs<Errc::unavailable>(why, report);
+  }
+  if (!hidden.ok() && report.unreadable_segments == 0) {
+    throw PartlyVerifiedAs<Errc::corrupt>(
+        fmt::format("{} is damaged in the archive, and no other copy can be reached now: {}", name,
+                    hidden.message),
+        report);
+  }
   if (whole(report) && record.state == State::persisted) verify_log(context, record);
   return report;
 }

@@ -42,8 +42,8 @@ SortedKeys Reuse::completed(SortedKeys written) {
     for (const auto entries = read_chunk(chunk.run); entries->next();) {
       if (!std::ranges::binary_search(kept_, format::range_bound(entries->key()))) continue;
       run.add(entries->key(), entries->value());
-      if (const auto segment = format::contents_of(entries->key(), entries->value()).segment)
-        borrowed.emplace(format::borrowed_key(segment->id), *segment);
+      if (const auto frames = format::contents_of(entries->key(), entries->value()).frames)
+        borrowed.emplace(format::borrowed_key(frames->segment.id), frames->segment);
     }
   }
   for (const auto& [key, segment] : borrowed) run.add(key, serial::encode(segment));

@@ -12,6 +12,11 @@ constexpr std::size_t whole_in_a_row = 64;
 // A failure is the version's own only if the archive has answered for all of the try.
 constexpr Millis longest_try = 30s;
 
+// Another check may have found the loss first, but a mend's verdict can be hours away.
+bool needs_look(const Record& record) {
+  return record.archived() || (record.state == State::persisted && record.draining_again());
+}
+
 }  // namespace
 
 bool ArchiveReview::pending() const {
@@ -35,14 +40,14 @@ void ArchiveReview::advance(bool outage) {
   for (auto entry = looks_.begin(); entry != looks_.end();) {
     auto& [place, look] = *entry;
     const Record& record = state_.ledger.at(versions_->at(place));
-    const bool done = record.archived() && look.advance(state_.tasks, state_.now);
-    if (done) record_findings(state_, record.txn, look.findings(), false);
+    const bool done = needs_look(record) && look.advance(state_.tasks, state_.now);
+    if (done) record_findings(state_, record.txn, look.findings(), look.findings().unreadable);
     if (record.loss) go_past(place);
     // Only an outage is waited out, so that one version cannot keep the log from being mended.
     const Status trouble = look.trouble();
     const bool hopeless = trouble.code != Errc::unavailable ||
                           (look.stands_still(state_.now) && state_.now - outage_at_ > longest_try);
-    const bool ended = done || !record.archived() || (!trouble.ok() && hopeless);
+    const bool ended = done || !needs_look(record) || (!trouble.ok() && hopeless);
     entry = ended ? looks_.erase(entry) : std::next(entry);
   }
   start_looks();
@@ -71,8 +76,9 @@ void ArchiveReview::start_looks() {
   for (; next_ < end_ && looks_.size() < most_looks; ++next_) {
     const Record& record = state_.ledger.at(versions_->at(next_));
     if (record.loss) go_past(next_);
-    if (!record.archived()) continue;
-    const CheckTask task{sample_of(record, state_.random()), CheckTask::Scope::sample};
+    if (!needs_look(record)) continue;
+    const CheckTask task{
+        .portion = sample_of(record, state_.random()), .scope = CheckTask::Scope::sample, .judges = true};
     looks_.try_emplace(next_, record.root, 0, 1, [task](const Portion&) { return Task(task); })
         .first->second.advance(state_.tasks, state_.now);
   }

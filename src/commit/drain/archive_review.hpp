@@ -1,5 +1,6 @@
 // While the log is known to lack records, as an older copy's does, so may the archive lack their packs.
 // This looks for those of the versions that were persisted last, and puts any loss into the record.
+// It also asks the nodes, so a version that is in neither tier shows as lost before the log is mended.
 #pragma once
 
 #include "commit/core/state.hpp"

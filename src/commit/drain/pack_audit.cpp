@@ -50,12 +50,17 @@ Portion sample_of(const Record& record, std::uint64_t random) {
   return {record.root, static_cast<std::uint32_t>(random % samples), static_cast<std::uint32_t>(samples)};
 }
 
-PackAudit::PackAudit(CoordinatorState& state) : state_(state), kept_(kept_in_buffer(state.ledger)) {}
+PackAudit::PackAudit(CoordinatorState& state) : state_(state), kept_(kept_in_buffer(state.ledger)) {
+  for (const auto& [txn, record] : state.ledger.records()) {
+    if (!record.failed_reads.empty()) rereads_[txn];
+  }
+}
 
 void PackAudit::advance() {
   const Ledger& ledger = state_.ledger;
   std::erase_if(borrowed_checked_, [&](TxnId txn) { return ledger.at(txn).state != State::committed; });
   collect();
+  advance_rereads();
   check_fallbacks();
   review_losses();
   for (auto& [txn, point] : exposed_) point.has_kept_failing |= keeps_failing(txn);
@@ -174,6 +179,7 @@ bool PackAudit::passes(const query::CheckArchived& query) {
 
 void PackAudit::describe(Health& health) const {
   describe_archive_losses(state_.ledger, health);
+  describe_rereads(health);
   health.versions_awaiting_repair +=
       std::ranges::count(exposed_ | std::views::values, false, &Exposed::has_spares);
   std::size_t named = 0;
@@ -212,7 +218,7 @@ bool PackAudit::is_idle(TxnId txn) const {
 }
 
 void PackAudit::start(const Record& record, CheckTask task) {
-  if (const auto known = suspects_.find(record.run); known != suspects_.end()) task.suspects = known->second;
+  task.suspects = suspects_in(record.run);
   const bool sample = task.scope == Scope::sample;
   if (!sample && record.base) task.corrupt = corrupt_writers(state_.ledger, record.run);
   const Portion slice = sample_of(record, state_.random());
@@ -428,8 +434,7 @@ bool PackAudit::goes_on(const Record& record, const Check& check) {
   return true;
 }
 
-void PackAudit::conclude(const Record& record, const Check& check) {
-  const PackFindings& findings = check.spread.findings();
+void PackAudit::warn_heirs(const Record& record, const PackFindings& findings) {
   if (findings.corrupt || (!findings.lacking.empty() && !record.loss)) {
     std::set<format::PackId>& suspects = suspects_[record.run];
     if (suspects.size() > 3 * most_suspects) suspects.clear();
@@ -441,9 +446,13 @@ void PackAudit::conclude(const Record& record, const Check& check) {
     const Record* point = newest_fit(state_.ledger, state_.ledger.run(record.run), is_persisted);
     if (point != nullptr && point != &record && point->base && !point->loss)
       findings.corrupt ? void(wanted_.insert(point->txn)) : to_sample_.push_front(point->txn);
-  } else if (findings.lacking.empty() && check.mends) {
-    suspects_.erase(record.run);
   }
+}
+
+void PackAudit::conclude(const Record& record, const Check& check) {
+  const PackFindings& findings = check.spread.findings();
+  warn_heirs(record, findings);
+  if (findings.lacking.empty() && check.mends) suspects_.erase(record.run);
   switch (check.scope) {
     case Scope::sample:
       sample_requests_ += findings.requests;

@@ -1,5 +1,6 @@
 // Has nodes check that the archive holds the packs that versions need, and upload again those that it lacks.
 // It samples persisted versions in the background, and checks all of a version for the drain or a client.
+// It also follows up every read that has failed; see failed_reads.cpp.
 #pragma once
 
 #include <deque>
@@ -26,6 +27,11 @@ class PackAudit {
   void tell_kept(NodeId node) { state_.roster.ruling(node).kept = kept_; }
   const std::vector<TxnId>& kept() const { return kept_; }
   bool keeps(TxnId txn) const { return std::ranges::count(kept_, txn) > 0; }
+
+  /// Puts it into its writer's record, until the segment has been read or a loss is recorded.
+  void note_failed_read(const format::SegmentRef& segment);
+  /// OK unless a failed read stands in the way of its eviction. Otherwise the reread's last failure, if any.
+  std::optional<Status> reread(TxnId txn) const;
 
   /// Whether the packs that a committed version borrows have been checked, and any loss is in its record.
   /// Call it in every step, once the earlier versions of its lineage are in the archive.
@@ -91,6 +97,13 @@ class PackAudit {
     std::optional<Spread> repair;
     bool has_spares = false;
   };
+  struct Reread {
+    std::vector<format::SegmentRef> segments;
+    std::optional<Spread> spread;
+
+    /// The buffer has no copy to keep.
+    bool hopeless() const { return spread && spread->has_failed_with(Errc::lost); }
+  };
   using Requests = std::map<std::pair<TxnId, std::uint64_t>, Request>;
 
   std::ranges::subrange<Requests::iterator> requests_for(TxnId txn);
@@ -108,6 +121,13 @@ class PackAudit {
   void check_draining_heirs();
   void collect();
   void check_fallbacks();
+  void advance_rereads();
+  /// Returns whether the record has no failed read left.
+  bool advance_reread(TxnId txn, Reread& reread, std::size_t& places);
+  std::set<format::PackId> suspects_in(const std::string& run) const;
+  void describe_rereads(Health& health) const;
+  /// Has those looked at that may borrow what was found lacking. Call it before that is recorded.
+  void warn_heirs(const Record& record, const PackFindings& findings);
   void conclude(const Record& record, const Check& check);
   /// Returns whether the check serves patient requests and no others.
   bool answer(TxnId txn, const Status& status);
@@ -120,6 +140,7 @@ class PackAudit {
   std::set<TxnId> wanted_;  ///< They need a whole check that has yet to start.
   /// By run, the packs that were last found lacking. Other versions may borrow them, so samples include them.
   std::map<std::string, std::set<format::PackId>> suspects_;
+  std::map<TxnId, Reread> rereads_;  ///< One for each record that has failed reads.
 
   std::map<std::string, Doubt> doubts_;   ///< Runs whose rule waits for a check.
   std::map<std::string, Doubt> settled_;  ///< Those whose check has ended in this step.

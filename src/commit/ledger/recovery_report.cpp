@@ -1,5 +1,7 @@
 #include "commit/ledger/recovery_report.hpp"
 
+#include <ranges>
+
 namespace cairn::commit {
 namespace {
 
@@ -17,10 +19,19 @@ void note_unreported(Ledger& ledger, const std::vector<Record>& given_up) {
   ledger.save(cluster);
 }
 
+void note_unreported_gone(Ledger& ledger, const std::vector<const Record*>& gone) {
+  if (gone.empty()) return;
+  ClusterRecord cluster = ledger.cluster();
+  for (const Record* record : gone | std::views::take(most_unreported))
+    cluster.unreported_gone[std::string(given_name(record->run))].insert(record->version);
+  ledger.save(cluster);
+}
+
 void note_reported(Ledger& ledger) {
   ClusterRecord cluster = ledger.cluster();
   cluster.unreported = false;
   cluster.unreported_losses.clear();
+  cluster.unreported_gone.clear();
   cluster.left_behind.clear();
   cluster.decided.clear();
   ledger.save(cluster);
@@ -32,6 +43,7 @@ void describe_recovery(const Ledger& ledger, bool with_losses, LogHealth& health
   health.decided = cluster.decided;
   health.unreported = cluster.unreported;
   if (!with_losses) return;
+  health.unreported_losses = cluster.unreported_gone;
   for (const TxnId txn : cluster.unreported_losses)
     health.unreported_losses[std::string(given_name(ledger.at(txn).run))].insert(ledger.at(txn).version);
 }

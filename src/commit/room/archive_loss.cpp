@@ -72,7 +72,9 @@ std::vector<Span> kept_for_waiting_heirs(const Ledger& ledger) {
 
 // Only a mend, which looks at every pack, can narrow a loss or judge it.
 ArchiveLoss widened(ArchiveLoss known, const std::optional<ArchiveLoss>& found) {
-  if (!found || (found->first >= known.first && found->last <= known.last)) return known;
+  if (!found) return known;
+  const bool wider = found->first < known.first || found->last > known.last;
+  if (!wider && (known.corrupt || !found->corrupt)) return known;
   if (known.outlook != Outlook::unreadable) known.outlook = Outlook::draining;
   known.first = std::min(known.first, found->first);
   known.last = std::max(known.last, found->last);

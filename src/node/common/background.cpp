@@ -4,6 +4,7 @@
 
 #include "client/segments/open_index.hpp"
 #include "format/entry.hpp"
+#include "format/frame.hpp"
 
 namespace cairn::node {
 
@@ -33,6 +34,10 @@ void survey_segments(client::Links& links, const std::shared_ptr<const commit::C
       });
   for (const format::SegmentRef& segment : segments) survey.add(segment);
   survey.settle();
+}
+
+void refuse_gaps(ByteView frames) {
+  if (!format::gaps_in(frames).empty()) fail(Errc::lost, "only some frames of a segment are left");
 }
 
 void Background::run_all(const std::vector<Job>& jobs, const std::stop_token& stop, Owner owner) {

@@ -20,6 +20,10 @@ void survey_segments(client::Links& links, const std::shared_ptr<const commit::C
                      const std::vector<format::SegmentRef>& segments,
                      const std::function<void(const client::Survey::Finding&)>& visit);
 
+/// Throws Lost if the frames are a remnant's, which must never pass for the segment. See
+/// recovery/remnants.hpp.
+void refuse_gaps(ByteView frames);
+
 /// Runs jobs in the order given, within a memory budget. Different owners take turns.
 class Background {
  public:

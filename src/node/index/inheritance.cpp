@@ -14,7 +14,7 @@ void Inheritance::add(std::string_view key, std::string_view value) {
   const format::Contents contents = format::contents_of(key, value);
   built_.totals.bytes += contents.bytes;
   built_.totals.blocks += contents.blocks;
-  if (contents.segment) segments_.insert(*contents.segment);
+  if (contents.frames) segments_.insert(contents.frames->segment);
   if (segments_.size() == most_listed) finish();
 }
 

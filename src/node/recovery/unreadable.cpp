@@ -9,6 +9,7 @@
 #include "format/entry.hpp"
 #include "node/common/background.hpp"
 #include "node/identity/roll_call.hpp"
+#include "node/recovery/remnants.hpp"
 
 namespace cairn::node {
 namespace {
@@ -19,8 +20,10 @@ using client::Survey;
 constexpr client::Wait wait{.silence = 2s};
 constexpr unsigned archive_requests = 32;
 
+/// If so, it adds the segments whose remnants the version needs to `needed`.
 bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record& record,
-                 const std::function<bool(TxnId)>& is_lost, const client::Patience& patience) {
+                 const std::function<bool(TxnId)>& is_lost, const client::Patience& patience,
+                 Remnants& remnants, std::set<format::SegmentRef>& needed) {
   // The index's pages are judged like the rest, so a read that fails for a while does not count as a loss.
   client::SegmentReader reader(node.session, patience);
   const format::IndexReader index(record.root, [&](const format::FrameRef& page) {
@@ -29,13 +32,24 @@ bool can_be_read(Resources& node, ReadabilityCheck& check, const commit::Record&
     return client::decode_page(reader.read(page, background_read));
   });
   const auto visited = attempt([&] {
-    if (record.base) {
-      format::visit_borrowed(index, [&](const format::SegmentRef& segment) {
-        if (is_lost(segment.id.pack.txn)) check.add(segment);
-      });
-    }
     format::visit_segments(index, std::bind_front(&ReadabilityCheck::add, &check));
     check.settle();
+    if (!record.base) return;
+    std::vector<format::SegmentRef> borrowed;
+    format::visit_borrowed(index, [&](const format::SegmentRef& segment) {
+      if (is_lost(segment.id.pack.txn)) borrowed.push_back(segment);
+    });
+    const ReadabilityCheck::Broken broken = check.find_broken(borrowed);
+    if (broken.empty()) return;
+    std::set<format::SegmentRef> used;
+    for (const auto entries = index.scan({}, std::string(format::inherited_end)); entries->next();) {
+      const auto frames = format::contents_of(entries->key(), entries->value()).frames;
+      const auto left = frames ? broken.find(frames->segment) : broken.end();
+      if (left == broken.end()) continue;
+      if (!remnants.has(*frames, left->second)) fail(Errc::lost, "a frame is in neither tier");
+      used.insert(frames->segment);
+    }
+    needed.merge(used);
   });
   if (!visited.ok() && visited.code() != Errc::lost) raise(visited.failure());
   return visited.ok();
@@ -62,7 +76,7 @@ ReadabilityCheck::ReadabilityCheck(client::Links& links, InArchive in_archive, R
       stopped_(std::move(stopped)),
       disks_gone_(disks_gone),
       survey_(links, links.map(), std::bind_front(&client::Links::usable, &links), wait,
-              std::bind_front(&ReadabilityCheck::judge, this)) {
+              [this](const Findings& findings) { judge(findings, nullptr); }) {
   note_nodes_up();
 }
 
@@ -73,7 +87,16 @@ void ReadabilityCheck::note_nodes_up() {
   }
 }
 
-void ReadabilityCheck::judge(Findings findings) {
+ReadabilityCheck::Broken ReadabilityCheck::find_broken(const std::vector<format::SegmentRef>& segments) {
+  Broken broken;
+  Survey survey(links_, links_.map(), std::bind_front(&client::Links::usable, &links_), wait,
+                [&](const Findings& findings) { judge(findings, &broken); });
+  for (const format::SegmentRef& segment : segments) survey.add(segment);
+  survey.settle();
+  return broken;
+}
+
+void ReadabilityCheck::judge(Findings findings, Broken* broken) {
   check_stop(patience_.stop);
   note_nodes_up();
   std::erase_if(findings, std::mem_fn(&Survey::Finding::readable));
@@ -86,14 +109,19 @@ void ReadabilityCheck::judge(Findings findings) {
       const auto awaited = std::ranges::find_if(finding.unanswered, [this](const auto& entry) {
         return seen_up_.contains(entry.first) || !stopped_.contains(entry.first);
       });
+      const std::uint32_t data_shards = finding.segment.placement.data_shards();
+      // Any data shard may add to a remnant.
+      const bool hopeful =
+          std::cmp_greater_equal(std::popcount(finding.held | finding.doubtful), data_shards) ||
+          (broken != nullptr && (finding.doubtful & ~finding.held) % (1U << data_shards) != 0);
       if (awaited != finding.unanswered.end()) {
         if (doubt.ok() && !seen_up_.contains(awaited->first))
           call_roll(links_, stopped_, "versions that they have shards of", patience_.stop);
         doubt = awaited->second;
-      } else if (disks_gone_ || std::cmp_less(std::popcount(finding.held | finding.doubtful),
-                                              finding.segment.placement.data_shards())) {
+      } else if (disks_gone_ || !hopeful) {
         if (find_unlisted(finding.segment)) break;
-        fail(Errc::lost, "a segment is in neither tier");
+        if (broken == nullptr) fail(Errc::lost, "a segment is in neither tier");
+        broken->emplace(finding.segment, finding);
       } else {
         doubt = failure(Errc::unavailable,
                         "a version needs shards that may be on a disk of node {} which has failed or cannot "
@@ -101,6 +129,9 @@ void ReadabilityCheck::judge(Findings findings) {
                         *finding.doubting.begin());
       }
     }
+    if (broken != nullptr)
+      std::erase_if(findings,
+                    [&](const Survey::Finding& finding) { return broken->contains(finding.segment); });
     if (!doubt.ok()) retry.again(doubt);
   }
 }
@@ -180,13 +211,17 @@ void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disk
     }
     return lost_before.at(lender) || unreadable.contains(lender);
   };
+  Remnants remnants(node);
+  std::set<format::SegmentRef> needed;
   for (const commit::Record& record : unpersisted) {
-    if (!can_be_read(node, check, record, is_lost, patience)) {
+    if (!can_be_read(node, check, record, is_lost, patience, remnants, needed)) {
       unreadable.insert(record.txn);
     } else if (record.loss || (record.base && unreadable.contains(record.base->txn))) {
       spared.insert(record.txn);
     }
   }
+  // An heir may be mended as soon as its base is given up.
+  for (const format::SegmentRef& segment : needed) remnants.keep(segment);
   for (const commit::Record& record : std::views::reverse(unpersisted)) {
     if (!unreadable.contains(record.txn)) continue;
     const query::Lose lose{
@@ -196,6 +231,11 @@ void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disk
       if (given_up.state == State::lost && lost[given_up.run].insert(given_up.version).second)
         spdlog::warn("{} is lost", commit::name_of(given_up));
     }
+  }
+  // Only now do the nodes keep them from eviction, and have the room of the lost versions.
+  for (const format::SegmentRef& segment : needed) {
+    for (client::Retry retry(patience); remnants.keep(segment) == 0;)
+      retry.again({Errc::unavailable, "no node has taken what is left of a lost base"});
   }
 }
 

@@ -26,11 +26,15 @@ class ReadabilityCheck {
   void add(const format::SegmentRef& segment) { survey_.add(segment); }
   void settle() { survey_.settle(); }
 
+  using Broken = std::map<format::SegmentRef, client::Survey::Finding>;
+  /// Gives those that would throw Lost, with what is left of each.
+  Broken find_broken(const std::vector<format::SegmentRef>& segments);
+
  private:
   using Findings = std::vector<client::Survey::Finding>;
 
   void note_nodes_up();
-  void judge(Findings findings);
+  void judge(Findings findings, Broken* broken);
   /// Returns the findings that are still not readable.
   Findings ask_every_holder(const Findings& earlier);
   void erase_archived(Findings& findings);

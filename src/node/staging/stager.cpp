@@ -76,10 +76,7 @@ Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::
     take_order(order, call, stage_orders_, std::bind_front(&Stager::stage, this));
   });
   router.on_call<VerifyArchived>([this](const VerifyArchived& order, const net::Call<VerifyArchived>& call) {
-    const auto verify = [this](const format::SegmentRef& segment, Millis patience) {
-      format::check_decoding(payload_of(download(whole(segment), fetch_patience(patience))));
-    };
-    take_order(order, call, verify_orders_, verify);
+    take_order(order, call, verify_orders_, std::bind_front(&Stager::verify, this));
   });
   router.on_call<VerifyLog>([this](const VerifyLog& order, const net::Call<VerifyLog>& call) {
     take_order(order, call, verify_orders_, [this](const format::SegmentRef&, Millis patience) {
@@ -212,6 +209,20 @@ bool Stager::stage(const format::SegmentRef& segment, Millis patience) {
   return true;
 }
 
+void Stager::verify(const format::SegmentRef& segment, Millis patience) {
+  auto record = attempt([&] { return download(whole(segment), fetch_patience(patience)); });
+  if (record.ok()) return format::check_decoding(payload_of(record.value()));
+  // The asker would wait out a failure that is this pack's own. A silence may be only a slow first byte.
+  archive::Patience brief{doubt_after, watch_.until_fault()};
+  if (record.code() == Errc::unavailable && gives_bytes(*node_.archive, brief)) {
+    unsigned failures = 0;
+    brief.on_failed_try = [&] { ++failures; };
+    const bool fails = !attempt([&] { return client::download(*node_.archive, whole(segment), brief); }).ok();
+    if (fails && failures > 1 && !brief.stop.stop_requested()) fail(Errc::io, "{}", record.failure().message);
+  }
+  raise(record.failure());
+}
+
 archive::Patience Stager::fetch_patience(Millis patience, const TransferWindow::Progress& progress) {
   return {std::min(patience, longest_patience_.load()), watch_.until_fault(),
           [this, progress](std::uint64_t bytes) {
@@ -271,8 +282,10 @@ void Stager::download(const std::vector<format::FrameRef>& ranges, const archive
   node_.session.network.schedule(doubt_after, [this, weak = std::weak_ptr(running)] {
     if (!weak.expired()) watch_.doubt();
   });
+  std::size_t done = 0;
   const auto checked = [&, bytes = std::uint64_t{0}](const format::FrameRef& range) mutable {
     count(bytes += range.length);
+    ++done;
     running.reset();
     busy.reset();
     arrived(std::exchange(record, {}));
@@ -296,6 +309,7 @@ void Stager::download(const std::vector<format::FrameRef>& ranges, const archive
     watch_.look();
   }
   watch_.demand_usable();
+  if (done < ranges.size()) watch_.report(ranges[done].segment, got.failure());
   raise(got.failure());
 }
 

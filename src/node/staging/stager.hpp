@@ -34,6 +34,8 @@ class Stager {
   void take_order(const Order& order, const net::Call<Order>& call, Pool& pool, Work work);
   void read_ahead(const protocol::StageSegment& order, Owner client);
   bool stage(const format::SegmentRef& segment, Millis patience);
+  /// Throws Io if the segment keeps giving errors in an archive that answers.
+  void verify(const format::SegmentRef& segment, Millis patience);
   archive::Patience fetch_patience(Millis patience, const TransferWindow::Progress& progress = {});
   /// Returns the frames after room for a shard's header. Throws NotFound or Corrupt if the archive lacks
   /// them.

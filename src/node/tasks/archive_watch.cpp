@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "archive/names.hpp"
 #include "node/tasks/log_tasks.hpp"
 
 namespace cairn::node {
@@ -12,8 +13,13 @@ constexpr Millis own_patience = 3s;
 constexpr Millis others_patience = 1s;
 constexpr Millis look_lasts = 1s;
 constexpr int others_asked = 3;
+constexpr std::size_t most_untold = 4096;
 
 }  // namespace
+
+bool gives_bytes(archive::Archive& archive, const archive::Patience& patience) {
+  return attempt([&] { return archive.get_range(archive::log_name(0), 0, 1, patience); }).ok();
+}
 
 ArchiveWatch::ArchiveWatch(Resources& node, OwnArchive& archive, net::Router& router)
     : node_(node), archive_(archive) {
@@ -41,8 +47,30 @@ void ArchiveWatch::follow_reads(archive::Archive& archive) {
   };
 }
 
+// Every look sees that a pack is absent, and one in cold storage is there.
+void ArchiveWatch::report(const format::SegmentRef& segment, const Status& failure) {
+  if (failure.code == Errc::not_found || archive::in_cold_storage(failure) || tell(segment)) return;
+  const std::lock_guard lock(mutex_);
+  if (untold_.size() < most_untold) untold_.insert(segment);
+}
+
+bool ArchiveWatch::tell(const format::SegmentRef& failed) {
+  return attempt([&] { return node_.session.ask(commit::query::FailedRead{failed}, {0ms, node_.stop()}); })
+      .ok();
+}
+
+void ArchiveWatch::tell_untold() {
+  std::unique_lock lock(mutex_);
+  std::set<format::SegmentRef> left = std::exchange(untold_, {});
+  lock.unlock();
+  while (!left.empty() && tell(*left.begin())) left.erase(left.begin());
+  lock.lock();
+  untold_.merge(left);
+}
+
 void ArchiveWatch::run(const std::stop_token& stop) {
   while (sleep_for(look_lasts, stop)) {
+    tell_untold();
     if (doubted_ || !fault().cause.empty()) look();
   }
 }

@@ -6,6 +6,9 @@
 
 namespace cairn::node {
 
+/// If it does, a read that fails tells of its own pack. An archive may give sizes when it gives no bytes.
+bool gives_bytes(archive::Archive& archive, const archive::Patience& patience);
+
 /// Safe on many threads. It looks when the node starts, after a doubt, and then until the fault has ended.
 class ArchiveWatch {
  public:
@@ -30,6 +33,9 @@ class ArchiveWatch {
   void doubt() { doubted_ = true; }
   /// Doubts after each failed read of it, since a host may find files and yet be unable to read them.
   void follow_reads(archive::Archive& archive);
+  /// Tells the coordinator of a read that has failed in that way: before it returns, or else as soon as it
+  /// can.
+  void report(const format::SegmentRef& segment, const Status& failure);
   /// Looks at once, unless it has just done so.
   void look();
   Fault fault() const;
@@ -45,6 +51,8 @@ class ArchiveWatch {
 
  private:
   void run(const std::stop_token& stop);
+  bool tell(const format::SegmentRef& failed);
+  void tell_untold();
   bool learn_log_end();
   void make(const Probe& probe, Millis patience);
   bool others_pass(const Probe& probe);
@@ -62,6 +70,7 @@ class ArchiveWatch {
   mutable std::mutex mutex_;
   Fault fault_;
   std::optional<Probe> failed_read_;
+  std::set<format::SegmentRef> untold_;
   std::stop_source usable_;
 
   Pool answers_{4};

@@ -109,7 +109,7 @@ void Uploads::send(Resources& node, client::SegmentReader& reader, const std::ve
   const auto upload = [&](const Pack& pack, const TransferWindow::Progress& progress) {
     const auto open = [&] {
       const auto parts = read_version(node, stop, [&] {
-        return std::make_shared<PackReader>(node.links(), reader, memory_, pack, stop);
+        return std::make_shared<PackReader>(node.links(), reader, memory_, pack, stop, loose);
       });
       return [&, parts] {
         pauses_.await_end(pack.front().id.pack.txn, stop);

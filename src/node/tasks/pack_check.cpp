@@ -11,6 +11,7 @@
 #include "format/entry.hpp"
 #include "format/frame.hpp"
 #include "format/slot_table.hpp"
+#include "node/shards/staged_copies.hpp"
 #include "node/tasks/log_tasks.hpp"
 
 namespace cairn::node {
@@ -74,6 +75,7 @@ class PackChecker::Work {
         })) {}
 
   commit::PackFindings run() {
+    if (task_.scope == Scope::reread) return reread();
     if (task_.is_look()) {
       auto seen =
           attempt([&] { return task_.glances ? glance() : look_for_all(task_.scope == Scope::look); });
@@ -95,7 +97,9 @@ class PackChecker::Work {
     }
     std::map<TxnId, Packs> lacking = find_lacking(needed);
     for (auto& [owner, packs] : lacking) {
-      if (task_.mends) mend(owner, packs);
+      // An upload would wait for its turn behind all that the buffer does have.
+      if (gives_verdict() && !findings_.unreadable) findings_.unreadable = any_is_gone(packs);
+      if (task_.mends && !findings_.unreadable) mend(owner, packs);
       if (!packs.empty()) findings_.lacking.push_back(packs.begin()->first);
     }
     if (task_.scope != Scope::sample && task_.only_of == TxnId::none) sync(needed);
@@ -161,19 +165,22 @@ class PackChecker::Work {
   // A bad sector or a dead disk gives errors, and not zeroes. That proves no loss, but a new upload of the
   // same bytes does no harm, and lets the next check pass.
   void renew_failed() {
-    const archive::Patience brief{background_patience, patience_.stop};
     for (const auto& pack : failed_) {
-      const auto answers = [&] { return is_archived(pack.first, pack.second, brief); };
-      if (!archive_answers(node(), patience_.stop) || attempt(answers).ok()) return;
+      if (!archive_reads()) return;
+      if (attempt([&] { return is_archived(pack.first, pack.second, brief_); }).ok() ||
+          buffer_lacks(pack.second))
+        continue;
+      const auto rest = [&](Millis time) { checker_.renewable_at_.insert(pack.first.txn, after(time), 1); };
       std::unique_lock lock(checker_.mutex_);
       if (Clock::now() < checker_.renewable_at_.find(pack.first.txn)) return;
-      checker_.renewable_at_.insert(pack.first.txn, after(renewal_rest), 1);
+      rest(renewal_rest);
       lock.unlock();
       Packs one{pack};
-      store_whole(pack.first.txn, one);
-      answers();
+      const bool sent = attempt([&] { store_whole(pack.first.txn, one); }).ok() && one.empty();
+      // This throws, and leaves the rest, if the upload has not helped.
+      if (sent) is_archived(pack.first, pack.second, brief_);
       lock.lock();
-      checker_.renewable_at_.insert(pack.first.txn, Clock::now(), 1);
+      rest(0ms);
     }
   }
 
@@ -181,8 +188,9 @@ class PackChecker::Work {
   Resources& node() { return checker_.node_; }
   TxnId txn() const { return task_.portion.root.segment.id.pack.txn; }
   commit::PackFindings index_is_lost() const {
-    return {{task_.portion.root.segment.id.pack}, false, true, requests_};
+    return {{task_.portion.root.segment.id.pack}, false, !index_in_doubt_, requests_};
   }
+  bool gives_verdict() const { return task_.mends || task_.judges; }
   void note_answer() {
     answered_ = true;
     if (task_.is_look()) node().answered_looks.note(txn());
@@ -191,6 +199,62 @@ class PackChecker::Work {
     requests_ += jobs.size();
     // A wait behind a large look would pass for the archive's silence, so versions take turns.
     background_.run_all(jobs, patience_.stop, Owner{number_of(txn())});
+  }
+
+  bool archive_reads() { return gives_bytes(*checker_.archive_, brief_); }
+
+  // Whether it surely has none of these.
+  bool buffer_lacks(const Pack& segments) {
+    const auto map = node().links().map();
+    bool lacks = true;
+    survey_segments(node().links(), map, segments, [&](const client::Survey::Finding& finding) {
+      const std::size_t unheard = finding.unanswered.size() + map->down_nodes().size();
+      lacks = lacks &&
+              std::popcount(finding.held | finding.doubtful) + unheard <
+                  finding.segment.placement.data_shards() &&
+              holders_of_copy(node(), finding.segment.id).empty();
+    });
+    return lacks;
+  }
+
+  // Whether one of the segments of packs that the archive lacks is surely in neither tier.
+  bool any_is_gone(const Packs& lacking) {
+    // The answer brings a fresh map.
+    node().session.ask(commit::query::ByTxn{txn()}, {background_patience, patience_.stop});
+    if (misses_a_node()) return false;
+    const Packs absent =
+        unbuffered(lacking, node().links().map(), std::mem_fn(&client::Survey::Finding::readable));
+    const auto is_gone = [this](const format::SegmentRef& segment) {
+      return buffer_lacks({segment}) &&
+             !succeeds([&] { client::download(*checker_.archive_, whole(segment), patience_); });
+    };
+    return std::ranges::any_of(absent | std::views::values | std::views::join, is_gone) && !misses_a_node();
+  }
+
+  commit::PackFindings reread() {
+    Packs packs;
+    for (const format::SegmentRef& segment : task_.failed_reads) packs[segment.id.pack].push_back(segment);
+    Status beyond_help;
+    for (const auto& pack : packs) {
+      auto lacking = attempt([&] { return find_lacking({pack}); });
+      if (lacking.ok() && !lacking.value().empty()) {
+        if (task_.judges) return findings_.lacking = {pack.first}, findings_;
+        if (findings_.corrupt) fail(Errc::unavailable, "{} has wrong bytes", object_name(pack.first));
+      }
+      if (lacking.ok() || archive::in_cold_storage(lacking.failure())) continue;
+      // An outage may just have ended, or begun.
+      const auto again = [&] { return is_archived(pack.first, pack.second, brief_); };
+      if (!archive_reads() || attempt(again).ok() || !archive_reads()) raise(lacking.failure());
+      if (buffer_lacks(pack.second)) {
+        beyond_help = {Errc::lost, lacking.failure().message};
+        failed_.erase(pack.first);
+        continue;
+      }
+      if (!task_.judges) raise(lacking.failure());
+      return {{pack.first}, true};
+    }
+    if (!beyond_help.ok()) raise(beyond_help);
+    return findings_;
   }
 
   // A read through the owner would stage the page, and so bring parts of evicted versions back.
@@ -212,10 +276,15 @@ class PackChecker::Work {
       note_answer();
       return archived;
     }
+    if (gives_verdict() && buffered.code() == Errc::not_found &&
+        any_is_gone({{page.segment.id.pack, {page.segment}}}))
+      fail(Errc::lost, "a page of {} is in neither tier", object_name(page.segment.id.pack));
     auto staged = attempt([&] { return reader_.read(page, background_read); });
     // A node that is away may have the page, but that matters only to a mend, or before the page is drained.
-    if (staged.code() == Errc::unavailable && !task_.mends && task_.scope != Scope::borrowed)
+    if (staged.code() == Errc::unavailable && !task_.mends && task_.scope != Scope::borrowed) {
+      index_in_doubt_ = task_.judges;
       fail(Errc::not_found, "the archive lacks a page of {}", object_name(page.segment.id.pack));
+    }
     return staged.value();
   }
 
@@ -292,10 +361,15 @@ class PackChecker::Work {
     // An earlier mend may have left it, stored unchecked.
     const bool doubted =
         task_.mends && !(packed && checker_.archive_->surely_holds(object_name(id), size, patience));
-    if (!(reads(id) || doubted) || succeeds([&] {
-          for (const auto& one : segments) client::download(*checker_.archive_, whole(one), patience);
-        }))
-      return true;
+    const auto read = [&](const format::SegmentRef& one) {
+      auto got = attempt([&] { return client::download(*checker_.archive_, whole(one), patience); });
+      // Wrong bytes are among the findings. A mend and a reread follow from a failure that is known.
+      if (!got.ok() && got.code() != Errc::corrupt && !task_.mends && task_.scope != Scope::reread &&
+          !patience.stop.stop_requested())
+        checker_.watch_.report(one, got.failure());
+      got.value();
+    };
+    if (!(reads(id) || doubted) || succeeds([&] { std::ranges::for_each(segments, read); })) return true;
     const std::lock_guard lock(mutex_);
     findings_.corrupt = true;
     return false;
@@ -344,7 +418,9 @@ class PackChecker::Work {
       const auto look = [&] {
         auto archived = attempt([&] { return is_archived(pack.first, pack.second, patience_); });
         const std::lock_guard lock(mutex_);
-        if (archived.code() == Errc::unavailable) failed_.insert(pack);
+        const bool unread =
+            !archived.ok() && reads(pack.first) && !archive::in_cold_storage(archived.failure());
+        if (unread || archived.code() == Errc::unavailable) failed_.insert(pack);
         if (!archived.value()) lacking[pack.first.txn].insert(pack);
       };
       jobs.push_back({reads(pack.first) || task_.mends ? limits::segment_bytes : 0, look});
@@ -422,6 +498,7 @@ class PackChecker::Work {
   Background& background_;
   commit::CheckTask task_;
   const archive::Patience patience_;
+  const archive::Patience brief_{background_patience, patience_.stop};
   client::SegmentReader reader_{checker_.node_.session, {background_patience, patience_.stop}};
   std::uint64_t requests_ = 0;
   std::atomic<bool> answered_ = false;  ///< By the archive.
@@ -429,6 +506,7 @@ class PackChecker::Work {
   commit::PackFindings findings_;
   Packs evicted_;
   Packs failed_;
+  bool index_in_doubt_ = false;
   bool lists_ = true;  ///< Until a listing has failed.
   std::set<std::string> listed_folders_;
   std::unordered_map<std::size_t, std::uint64_t> listed_;  ///< Sizes, by the names' hashes, to save memory.

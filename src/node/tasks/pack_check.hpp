@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/lru.hpp"
+#include "node/tasks/archive_watch.hpp"
 #include "node/tasks/drain.hpp"
 
 namespace cairn::node {
@@ -9,8 +10,8 @@ namespace cairn::node {
 /// Safe on many threads.
 class PackChecker {
  public:
-  PackChecker(Resources& node, Uploads& uploads)
-      : node_(node), uploads_(uploads), archive_(archive::open(node.config.archive)) {}
+  PackChecker(Resources& node, ArchiveWatch& watch, Uploads& uploads)
+      : node_(node), watch_(watch), uploads_(uploads), archive_(archive::open(node.config.archive)) {}
 
   /// Throws if either tier does not say what it has. A pack that alone fails is first uploaded again.
   commit::PackFindings check(const commit::CheckTask& task, const std::stop_token& stop);
@@ -32,6 +33,7 @@ class PackChecker {
   void demand(const commit::Record& record, const std::function<bool()>& finds) const;
 
   Resources& node_;
+  ArchiveWatch& watch_;
   Uploads& uploads_;
   const std::unique_ptr<archive::Archive> archive_;
   /// As many requests as the drain makes at once. A segment that is read counts against the memory.

@@ -25,8 +25,8 @@ std::uint64_t size_of(const commit::Pack& pack) {
 }
 
 PackReader::PackReader(client::Links& links, client::SegmentReader& reader, Budget& memory,
-                       const commit::Pack& pack, std::stop_token stop)
-    : links_(links), reader_(reader), memory_(memory), pack_(pack), stop_(std::move(stop)) {
+                       const commit::Pack& pack, std::stop_token stop, bool loose)
+    : links_(links), reader_(reader), memory_(memory), pack_(pack), stop_(std::move(stop)), loose_(loose) {
   reserve(std::min<std::uint64_t>(pack.size() == 1 ? pack.front().length : size_of(pack), usual_share_bytes));
   gather();
 }
@@ -126,6 +126,7 @@ void PackReader::take_rest_of_segment() {
   reserve(rest.length + (reads_on ? next->length : 0));
   checked_.push_back(next_whole_ ? reader_.finish(std::move(*next_whole_))
                                  : reader_.read(rest, background_read));
+  if (!loose_) refuse_gaps(checked_.back());
   next_whole_.reset();
   if (reads_on) next_whole_.emplace(reader_.start({*next, 0, next->length}, background_read));
   passed_ = segment_->length;

@@ -17,9 +17,9 @@ std::uint64_t size_of(const commit::Pack& pack);
 /// missing, late or damaged, `reader` gets the rest of that segment from wherever it can.
 class PackReader {
  public:
-  /// Returns when `memory` has room, and the first bytes have come.
+  /// Returns when `memory` has room, and the first bytes have come. Only a `loose` segment may have gaps.
   PackReader(client::Links& links, client::SegmentReader& reader, Budget& memory, const commit::Pack& pack,
-             std::stop_token stop);
+             std::stop_token stop, bool loose);
 
   /// The part before must have been freed. Throws as SegmentReader does.
   Buffer next();
@@ -48,6 +48,7 @@ class PackReader {
   Budget& memory_;
   const commit::Pack& pack_;
   const std::stop_token stop_;
+  const bool loose_;
   Budget::Share share_;
   std::size_t share_bytes_ = 0;
 

@@ -14,6 +14,7 @@
 #include "format/parity.hpp"
 #include "format/shard.hpp"
 #include "node/common/peer_protocol.hpp"
+#include "node/shards/staged_copies.hpp"
 
 namespace cairn::node {
 namespace {
@@ -109,6 +110,7 @@ std::vector<Buffer> rebuild_from_shards(Resources& node, const commit::ClusterMa
 std::vector<Buffer> rebuild_from_segment(client::SegmentReader& reader, const Mending& mending) {
   const format::SegmentRef& segment = mending.segment;
   Buffer read = reader.read({segment, 0, segment.length}, background_read);
+  refuse_gaps(read);
   const Buffer padded = Buffer::allocate(segment.length + format::cut_padding_bytes);
   std::copy_n(read.data(), read.size(), padded.data());
   read = {};
@@ -247,6 +249,11 @@ std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const com
       if (open && (!finding.readable() || (leading_shard(*map, finding) & firsts.at(segment)) == 0)) continue;
       if (task.evictable && !finding.readable()) {
         if (!only_staged) copies.add(segment, false, up_nodes);
+        continue;
+      }
+      if (!finding.readable() && task.lenders.contains(segment.id.pack.txn) &&
+          !holders_of_copy(node, segment.id).empty()) {
+        holdings.add({segment.placement});
         continue;
       }
       Mending& mending = all.emplace_back(segment, finding.in_place, finding.holding(*map));

@@ -54,7 +54,7 @@ class TaskRunner {
   Drains drains_{node_.memory.background / 4 * 3};
   Repairs repairs_{node_.memory.background / 4};
   Background sweeps_{MiB, 8};
-  PackChecker checker_{node_, drains_.large};
+  PackChecker checker_{node_, watch_, drains_.large};
   // Near the host's limits a pool has one thread, and these must not wait for a drain or for each other.
   Pool builds_{256};
   Pool builds_on_base_{256};  ///< They may wait for the archive.

@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {
@@ -86,6 +88,57 @@ TEST_F(LostPacks, ANewCoordinatorKeepsWhatTheLastOneKept) {
   EXPECT_THAT(kept[3], IsEmpty());
   EXPECT_TRUE(record_of(3).archived());
 }
+
+class FailedReads : public LostPacks, public testing::WithParamInterface<int> {};
+
+// The model is the set of versions whose pack gives errors. Only an upload ends that.
+TEST_P(FailedReads, NoBadPackThatWasReportedIsClearedAndAllEndWell) {
+  constexpr VersionId versions = 6;
+  std::mt19937 random(GetParam());
+  std::set<TxnId> bad;
+  std::set<TxnId> ever_bad;
+  bool outage = false;
+  bool takes_uploads = true;
+  look = [&](const CheckTask& task) {
+    const TxnId txn = task.portion.root.segment.id.pack.txn;
+    const TaskResult failed{failure(Errc::unavailable, "no answer")};
+    if (outage) return failed;
+    EXPECT_TRUE(!task.mends || ever_bad.contains(txn)) << "an outage has led to an upload";
+    if (!bad.contains(txn) || !(task.reads || task.suspects.contains({txn}))) return TaskResult{};
+    if (task.scope == Scope::reread) return TaskResult{.packs = {{{txn}}, true}};
+    if (task.mends && takes_uploads) bad.erase(txn);
+    return failed;
+  };
+  const auto is_cleared = [&](VersionId version) {
+    return rig.ask(query::MayEvict{{txn_of(version)}}).cleared[txn_of(version)] > 0ms;
+  };
+  serve(versions);
+  for (int step = 0; step < 200; ++step) {
+    const TxnId txn = txn_of(1 + random() % versions);
+    const auto draw = random() % 16;
+    if (draw == 0) outage = !outage;
+    if (draw == 1) takes_uploads = !takes_uploads;
+    if (draw == 2) rig.fail_over(), rig.settle();
+    if (draw == 3 && !bad.contains(txn) && !Ledger(rig.catalog).at(txn).loss)
+      bad.insert(txn), ever_bad.insert(txn);
+    if (draw == 3 || draw == 4)
+      ASSERT_TRUE(rig.ask(query::FailedRead{{{{txn}}, 100, Rig::everywhere}}).status.ok());
+    rig.pass(Millis(random() % 500));
+    for (VersionId version = 1; version <= versions; ++version)
+      ASSERT_FALSE(is_cleared(version) && bad.contains(txn_of(version))) << "step " << step;
+  }
+  outage = false;
+  takes_uploads = true;
+  rig.pass(60s);
+  EXPECT_THAT(bad, IsEmpty());
+  EXPECT_THAT(rig.ask(query::Health{}).health.problems, IsEmpty());
+  for (VersionId version = 1; version <= versions; ++version) {
+    for (int asks = 0; asks < 20 && !is_cleared(version); ++asks) rig.pass(100ms);
+    EXPECT_TRUE(is_cleared(version) && record_of(version).archived());
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, FailedReads, testing::Range(0, 20));
 
 TEST_F(LostPacks, APrunedBasesHeirIsLookedAtHoweverFarOnItIs) {
   std::set<TxnId> looked_at;

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <cfenv>
 #include <limits>
+#include <random>
 #include <thread>
 
 #include "base/result.hpp"
@@ -248,6 +249,45 @@ TEST_F(Frame, ThreadsDecodeAtOnce) {
         [raw = block.bytes, frame = encode(block.bytes, plan_frames(block.layout).hint, Effort::best)] {
           for (int round = 0; round < 10; ++round) EXPECT_TRUE(decode(frame) == raw);
         });
+  }
+}
+
+TEST_F(Frame, GapsTakeThePlaceOfExactlyTheDamagedFrames) {
+  const SegmentId id{{TxnId{7}, 1, 2, 3}, 4096};
+  for (std::uint64_t seed = 0; seed < 100; ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937_64 random(seed);
+    std::string whole;
+    std::vector<std::uint32_t> starts{0};
+    for (auto left = 1 + random() % 12; left > 0; --left) {
+      std::string raw(1 + random() % (random() % 3 == 0 ? limits::frame_bytes : 40), '\0');
+      if (random() % 4 != 0) std::ranges::generate(raw, [&] { return static_cast<char>(random()); });
+      whole += encode(raw, {}, Effort::none, frame_seed(id, whole.size()));
+      starts.push_back(whole.size());
+    }
+    std::string damaged = whole;
+    for (auto holes = random() % 4; holes > 0; --holes) {
+      const std::size_t from = random() % whole.size();
+      std::fill_n(&damaged[from], 1 + random() % (whole.size() - from), '\0');
+    }
+    std::string filled = damaged;
+    fill_gaps(span_of(filled), id);
+    check_frames(bytes_of(filled), id, 0);
+    check_decoding(bytes_of(filled));
+    const auto gaps = gaps_in(bytes_of(filled));
+    for (std::size_t frame = 0; frame + 1 < starts.size(); ++frame) {
+      const auto of = [&](const std::string& bytes) {
+        return bytes.substr(starts[frame], starts[frame + 1] - starts[frame]);
+      };
+      const bool in_gap = std::ranges::any_of(
+          gaps, [&](const auto& gap) { return gap.first < starts[frame + 1] && starts[frame] < gap.second; });
+      EXPECT_EQ(in_gap, of(damaged) != of(whole));
+      EXPECT_TRUE(in_gap || of(filled) == of(whole));
+    }
+    for (const auto& [begin, end] : gaps) {
+      std::string raw(end - begin - frame_header_bytes, '?');
+      EXPECT_THROW(decode_frame(bytes_of(filled).subspan(begin), span_of(raw)), Corrupt);
+    }
   }
 }
 
