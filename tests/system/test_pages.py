@@ -36,6 +36,7 @@ def test_a_pages_blocks_work(start: Start, tmp_path: Path, name: str) -> None:
     env |= {"PATH": f"{BIN}:{env['PATH']}", "SOURCE": str(ROOT), "BUILD": str(BIN.parent),
             "BLOCKS": str(blocks), "HOME": str(tmp_path / "work")}
     del env["OMPI_MCA_plm"]  # Slurm starts the ranks.
+    del env["CAIRN_RANKS"]  # A reader has not set it.
     (tmp_path / "work").mkdir()
 
     with contextlib.ExitStack() as stack:

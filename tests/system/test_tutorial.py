@@ -28,6 +28,7 @@ def test_the_tutorial_prints_what_it_shows(unstarted: Cluster) -> None:
     folder = unstarted.dir.parent
     page = (ROOT / "docs/start/tutorial.md").read_text().replace("/var/tmp/cairn-tutorial", str(folder))
     env = {**unstarted.env, "PATH": f"{BIN}:{unstarted.env['PATH']}"}
+    del env["CAIRN_RANKS"]  # A reader has not set it.
     steps = STEP.findall(page)
     assert len([shown for _, shown in steps if shown]) == page.count("```text") > 0
     # A node that ends by any other signal than this process's own fails the test.
