@@ -9,7 +9,8 @@ The parts below were measured on 32 cores at a load of 10 to 130, without saniti
 ## A recovery's waits
 
 A recovery gives a rival cluster 10 s to make it void, and its own catalog up to 20 s to come back. In most tests neither exists. The tests now set 0.5 s and 8 s.
-Of the 186 that got those, 121 had recorded times: **2,532 s before, and 1,137 s after.** Tests of races and of live rivals are marked, and keep the usual waits. The fault harness and the known bugs' scripts set nothing.
+Of the 186 that got those, 121 had recorded times: **2,532 s before, and 1,137 s after.** Tests of races and of live rivals are marked, and keep the usual waits.
+So do three in which the catalog is halted, lost, or lost with all disks, since a short wait could hide a veto that should not come. The fault harness and the known bugs' scripts set nothing.
 
 | Option | Verdict |
 |---|---|

@@ -24,6 +24,7 @@ def test_p1_a_committed_version_survives_the_loss_of_each_node_in_turn(tight: Cl
     tight.run("persist", "r", 1)
 
 
+@pytest.mark.usual_waits
 def test_p1_a_persisted_version_survives_the_loss_of_the_buffer(tight: Cluster) -> None:
     put(tight, "r", 1, LARGE)
     tight.run("persist", "r", 1)

@@ -145,6 +145,7 @@ def test_shards_lost_under_a_living_catalog_are_reported_and_marked(cluster: Clu
     cluster.wait_healthy()
 
 
+@pytest.mark.usual_waits
 def test_a_catalog_that_is_behind_the_archive_is_refused(cluster: Cluster) -> None:
     put(cluster, "r", 1, MiB)
     old = [cluster.snapshot(node) for node in range(6)]
@@ -163,6 +164,7 @@ def test_a_catalog_that_is_behind_the_archive_is_refused(cluster: Cluster) -> No
     check(cluster, "r", 2, MiB)
 
 
+@pytest.mark.usual_waits
 def test_recover_keeps_an_unpersisted_version_when_only_the_catalog_is_lost(cluster: Cluster) -> None:
     with job_of(cluster, "r", 2) as job, drain_held(cluster):
         sent = begin_and_put(job, 1)
