@@ -34,12 +34,16 @@ std::vector<std::uint32_t> Domains::sizes(const std::vector<NodeId>& nodes) cons
   return counts;
 }
 
+Striping Domains::striping(const std::vector<NodeId>& nodes) const {
+  return best_striping(sizes(nodes), protection);
+}
+
 Domains domains_of(const Membership& members) {
   const std::vector<NodeId> active = active_nodes(members);
   for (const DomainKind kind : {DomainKind::rack, DomainKind::host}) {
     Domains domains = named_by(members, kind);
-    const Striping striping = best_striping(domains.sizes(active));
-    if (striping.width >= limits::min_nodes &&
+    const Striping striping = domains.striping(active);
+    if (striping.width >= domains.protection.fewest_domains() &&
         2 * striping.usable_nodes() >= static_cast<double>(active.size()))
       return domains;
   }
@@ -57,13 +61,15 @@ Striping striping_of(std::vector<std::uint32_t> sizes, std::uint32_t width) {
   return striping;
 }
 
-Striping best_striping(const std::vector<std::uint32_t>& sizes) {
+Striping best_striping(const std::vector<std::uint32_t>& sizes, Protection protection) {
   const std::uint32_t widest = std::min<std::size_t>(sizes.size(), widest_stripe);
   if (widest == 0) return {};
   Striping best = striping_of(sizes, widest);
   // A narrower stripe has more parity, which can pay only while some room is left unused.
-  for (std::uint32_t width = widest - 1; width >= limits::min_nodes && best.open < best.width; --width) {
-    if (const Striping other = striping_of(sizes, width); other.data_nodes() > best.data_nodes())
+  for (std::uint32_t width = widest - 1; width >= protection.fewest_domains() && best.open < best.width;
+       --width) {
+    if (const Striping other = striping_of(sizes, width);
+        data_nodes(other, protection) > data_nodes(best, protection))
       best = other;
   }
   return best;

@@ -4,6 +4,8 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/protection.hpp"
+
 namespace cairn {
 
 constexpr std::size_t KiB = std::size_t{1} << 10;
@@ -26,7 +28,7 @@ constexpr std::uint32_t ranks = 800'000;     ///< One message names them all.
 constexpr std::size_t open_versions = 1024;  ///< In the whole cluster.
 constexpr std::size_t min_client_memory_bytes = 8 * MiB;
 
-constexpr std::uint32_t min_nodes = 4;
+constexpr std::uint32_t min_nodes = Protection{}.fewest_domains();
 constexpr std::uint32_t nodes = 1024;
 constexpr std::size_t min_node_capacity_bytes = 1 * MiB;
 
@@ -34,8 +36,6 @@ constexpr std::size_t frame_bytes = 256 * KiB;     ///< Before compression.
 constexpr std::size_t wide_frame_bytes = 2 * MiB;  ///< The same, for variables that are coded together.
 constexpr std::size_t segment_bytes = 8 * MiB;
 constexpr std::size_t pack_bytes = 520 * MiB;  ///< One object in the archive.
-constexpr std::uint32_t data_shards = 14;
-constexpr std::uint32_t parity_shards = 2;
 
 constexpr std::size_t message_head_bytes = 16 * MiB;
 constexpr std::size_t message_body_bytes = 16 * MiB;

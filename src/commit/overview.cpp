@@ -170,8 +170,7 @@ Activity overview(const CoordinatorState& state, const OpenVersions& versions, c
   activity.exposed = repair.exposed();
   std::erase_if(activity.exposed, [&](const Exposure& exposure) { return !shown(exposure.run); });
   std::ranges::sort(activity.exposed, {}, [](const Exposure& exposure) {
-    return std::tuple(exposure.spare_nodes.value_or(limits::parity_shards), exposure.trouble.empty(),
-                      exposure.version);
+    return std::tuple(exposure.spare_nodes.value_or(UINT32_MAX), exposure.trouble.empty(), exposure.version);
   });
   activity.exposed.resize(std::min(activity.exposed.size(), Activity::most_exposed));
   return activity;

@@ -11,14 +11,15 @@
 namespace cairn::format {
 namespace {
 
-constexpr int most_data = limits::data_shards;
-constexpr int parities = limits::parity_shards;
+constexpr int most_data = Protection::most_data_shards;
+constexpr int most_parities = Protection::most_parity;
 constexpr int table_bytes = 32;  ///< ISA-L's expansion of one coefficient.
 
-/// The Cauchy code for one k. Row I of the matrix makes shard I from the data shards.
+/// The Cauchy code for one k. Row I of the matrix makes shard I from the data shards, however many
+/// rows follow it, so stripes with fewer parity shards use the first rows.
 struct Code {
-  std::array<unsigned char, (most_data + parities) * most_data> matrix{};
-  std::array<unsigned char, parities * most_data * table_bytes> parity_tables{};
+  std::array<unsigned char, (most_data + most_parities) * most_data> matrix{};
+  std::array<unsigned char, most_parities * most_data * table_bytes> parity_tables{};
 };
 
 /// Mutable only because ISA-L's signatures lack const.
@@ -26,8 +27,8 @@ struct Code {
 [[gnu::init_priority(101)]] std::array<Code, most_data + 1> codes = [] {
   std::array<Code, most_data + 1> all;
   for (int data = 1; data <= most_data; ++data) {
-    gf_gen_cauchy1_matrix(all[data].matrix.data(), data + parities, data);
-    ec_init_tables(data, parities, &all[data].matrix[data * data], all[data].parity_tables.data());
+    gf_gen_cauchy1_matrix(all[data].matrix.data(), data + most_parities, data);
+    ec_init_tables(data, most_parities, &all[data].matrix[data * data], all[data].parity_tables.data());
   }
   return all;
 }();
@@ -44,23 +45,27 @@ unsigned char* address_of(const Buffer& buffer) { return address_of(buffer.data(
 
 }  // namespace
 
-void add_to_parity(std::uint32_t k, std::uint32_t index, ByteView bytes, const ParityRange& parity) {
-  std::array targets{address_of(parity[0]), address_of(parity[1])};
-  ec_encode_data_update(static_cast<int>(bytes.size()), static_cast<int>(k), parities,
-                        static_cast<int>(index), code_for(static_cast<int>(k)).parity_tables.data(),
-                        address_of(bytes.data()), targets.data());
+void add_to_parity(const Placement& placement, std::uint32_t index, ByteView bytes,
+                   const ParityRange& parity) {
+  const int k = static_cast<int>(placement.data_shards());
+  std::array<unsigned char*, most_parities> targets{};
+  std::ranges::transform(parity, targets.begin(), [](std::byte* at) { return address_of(at); });
+  ec_encode_data_update(static_cast<int>(bytes.size()), k, static_cast<int>(placement.protection().parity),
+                        static_cast<int>(index), code_for(k).parity_tables.data(), address_of(bytes.data()),
+                        targets.data());
 }
 
 std::vector<Buffer> cut(const SegmentRef& segment, const Buffer& bytes) {
   require(segment.valid(), "a segment to cut is valid");
   const int k = static_cast<int>(segment.placement.data_shards());
+  const int parities = static_cast<int>(segment.placement.protection().parity);
   const std::size_t size = segment.shard_bytes();
   require(bytes.size() >= k * size, "a segment's buffer has room for its padding");
   std::fill(bytes.data() + segment.length, bytes.data() + k * size, std::byte{0});
 
   std::vector<Buffer> shards;
   shards.reserve(k + parities);
-  std::array<unsigned char*, most_data + parities> addresses{};
+  std::array<unsigned char*, widest_stripe> addresses{};
   for (int i = 0; i < k + parities; ++i) {
     shards.push_back(i < k ? bytes.slice(i * size, size) : Buffer::allocate(size));
     addresses[i] = address_of(shards.back());
@@ -70,8 +75,9 @@ std::vector<Buffer> cut(const SegmentRef& segment, const Buffer& bytes) {
   return shards;
 }
 
-Buffer rebuild(const std::vector<Buffer>& shards, std::uint32_t wanted) {
-  const int k = static_cast<int>(shards.size()) - parities;
+Buffer rebuild(const Placement& placement, const std::vector<Buffer>& shards, std::uint32_t wanted) {
+  require(shards.size() == placement.shards(), "a rebuild has an entry for each shard");
+  const int k = static_cast<int>(placement.data_shards());
   const auto& matrix = code_for(k).matrix;
   require(wanted < shards.size(), "the wanted shard is one of the segment's");
   if (!shards[wanted].empty()) return shards[wanted];
@@ -81,7 +87,7 @@ Buffer rebuild(const std::vector<Buffer>& shards, std::uint32_t wanted) {
   std::array<unsigned char*, most_data> sources{};
   std::size_t size = 0;
   int found = 0;
-  for (int i = 0; i < k + parities && found < k; ++i) {
+  for (int i = 0; i < std::ssize(shards) && found < k; ++i) {
     if (shards[i].empty()) continue;
     if (found > 0 && shards[i].size() != size) fail(Errc::corrupt, "a segment's shards differ in length");
     size = shards[i].size();
@@ -115,7 +121,7 @@ std::vector<Buffer> correct(const SegmentRef& segment, const std::vector<Buffer>
     others[left_out] = {};
     const auto checked = attempt([&] {
       for (std::uint32_t index = 0; index < segment.placement.data_shards(); ++index) {
-        const Buffer shard = rebuild(others, index);
+        const Buffer shard = rebuild(segment.placement, others, index);
         if (shard.size() != segment.shard_bytes()) fail(Errc::corrupt, "a shard has the wrong length");
         std::copy_n(shard.data(), shard.size(), bytes.data() + index * shard.size());
       }

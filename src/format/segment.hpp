@@ -41,27 +41,37 @@ constexpr std::uint64_t hash_of(const SegmentId& id) { return mix(hash_of(id.pac
 struct Placement {
   /// Set in `group` if the writer gave up another placement first, whose shards may still lie on nodes.
   static constexpr std::uint16_t anew_bit = 1U << 15;
+  /// Set in `group` if the stripe has three parity shards, and not two.
+  static constexpr std::uint16_t third_parity_bit = 1U << 14;
+  static_assert(limits::nodes <= third_parity_bit && Protection::most_parity == Protection::least_parity + 1);
 
   std::uint16_t group = 0;
   std::uint16_t slots = 0;  ///< A bit for each slot.
 
-  constexpr std::uint16_t group_number() const { return group & ~anew_bit; }
+  static constexpr Placement of(std::uint16_t number, std::uint16_t slots, Protection protection) {
+    return {static_cast<std::uint16_t>(number | (protection == Protection{} ? 0 : third_parity_bit)), slots};
+  }
+
+  constexpr std::uint16_t group_number() const { return group & ~(anew_bit | third_parity_bit); }
+  constexpr Protection protection() const {
+    return {(group & third_parity_bit) != 0 ? Protection::most_parity : Protection::least_parity};
+  }
   constexpr std::uint32_t shards() const { return std::popcount(slots); }
-  constexpr std::uint32_t data_shards() const { return shards() - limits::parity_shards; }
+  constexpr std::uint32_t data_shards() const { return protection().data_shards(shards()); }
+  constexpr bool has_data() const { return shards() >= protection().narrowest(); }
   auto operator<=>(const Placement&) const = default;
 };
 
 /// The index of a whole segment that was staged from the archive. It has no parity.
 constexpr std::uint8_t staged_copy = 255;
-constexpr std::uint32_t most_shards = limits::data_shards + limits::parity_shards;
-static_assert((limits::data_shards + 1) * most_shards <= staged_copy);
+static_assert((Protection::most_data_shards + 1) * widest_stripe <= staged_copy);
 
 struct ShardId {
   SegmentId segment;
   std::uint8_t index = 0;  ///< See SegmentRef::shard.
 
-  /// Which of its segment's k + 2 shards it is, unless it is a staged copy.
-  constexpr std::uint32_t number() const { return index % most_shards; }
+  /// Which of its segment's shards it is, unless it is a staged copy.
+  constexpr std::uint32_t number() const { return index % widest_stripe; }
   auto operator<=>(const ShardId&) const = default;
 };
 
@@ -73,7 +83,7 @@ struct SegmentRef {
 
   /// Must hold before anything else is asked of a reference that was read or received.
   constexpr bool valid() const {
-    return length > 0 && length <= limits::segment_bytes && placement.shards() > limits::parity_shards &&
+    return length > 0 && length <= limits::segment_bytes && placement.has_data() &&
            id.offset <= limits::pack_bytes - length;
   }
   /// Data shard I is the segment's bytes from I times this, padded with zeros. Parity shards are as long.
@@ -92,7 +102,7 @@ struct SegmentRef {
   /// anew include k, so shards of any two placements have the same name only if they have the same bytes.
   constexpr ShardId shard(std::uint32_t number) const {
     const bool anew = (placement.group & Placement::anew_bit) != 0;
-    return {id, static_cast<std::uint8_t>(number + (anew ? placement.data_shards() * most_shards : 0))};
+    return {id, static_cast<std::uint8_t>(number + (anew ? placement.data_shards() * widest_stripe : 0))};
   }
   auto operator<=>(const SegmentRef&) const = default;
 };

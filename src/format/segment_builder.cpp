@@ -55,7 +55,8 @@ class Stripe {
       : segment_(segment),
         k_(segment.placement.data_shards()),
         shard_bytes_(segment.shard_bytes()),
-        fragments_(split(parts, shard_bytes_)) {
+        fragments_(split(parts, shard_bytes_)),
+        parity_(segment.placement.protection().parity) {
     for (Buffer& shard : parity_) {
       shard = Buffer::allocate(shard_bytes_);
       std::fill_n(shard.data(), shard.size(), std::byte{0});
@@ -104,8 +105,10 @@ class Stripe {
           ByteView(fragment.bytes).subspan(at, std::min(run_bytes, fragment.bytes.size() - at));
       const std::size_t column = fragment.offset % shard_bytes_ + at;
       fragment.checksum = crc32c(run, fragment.checksum);
-      add_to_parity(k_, fragment.offset / shard_bytes_, run,
-                    {parity_[0].data() + column, parity_[1].data() + column});
+      ParityRange columns{};
+      std::ranges::transform(parity_, columns.begin(),
+                             [&](const Buffer& shard) { return shard.data() + column; });
+      add_to_parity(segment_.placement, fragment.offset / shard_bytes_, run, columns);
     }
   }
 
@@ -113,7 +116,7 @@ class Stripe {
   const std::uint32_t k_;
   const std::uint32_t shard_bytes_;
   std::vector<Fragment> fragments_;
-  std::array<Buffer, limits::parity_shards> parity_;
+  std::vector<Buffer> parity_;
 };
 
 }  // namespace

@@ -8,7 +8,6 @@ namespace cairn::format {
 namespace {
 
 constexpr char slots_kind = 'z';
-constexpr std::size_t group_slots = limits::data_shards + limits::parity_shards;
 
 using Row = std::pair<std::uint16_t, std::vector<SlotBytes>>;
 
@@ -16,7 +15,7 @@ using Row = std::pair<std::uint16_t, std::vector<SlotBytes>>;
 
 void SlotTable::add(const SegmentRef& segment) {
   std::vector<SlotBytes>& slots =
-      groups.try_emplace(segment.placement.group_number(), group_slots).first->second;
+      groups.try_emplace(segment.placement.group_number(), widest_stripe).first->second;
   const SlotBytes shard{segment.shard_bytes(), disk_bytes(segment.shard_bytes())};
   for (std::uint32_t rest = segment.placement.slots; rest != 0; rest &= rest - 1)
     slots[std::countr_zero(rest)] += shard;
@@ -24,9 +23,9 @@ void SlotTable::add(const SegmentRef& segment) {
 
 void SlotTable::add(const SlotTable& other) {
   for (const auto& [group, more] : other.groups) {
-    if (more.size() != group_slots) fail(Errc::corrupt, "a table of slots has a row of the wrong length");
-    std::vector<SlotBytes>& slots = groups.try_emplace(group, group_slots).first->second;
-    for (std::size_t slot = 0; slot < group_slots; ++slot) slots[slot] += more[slot];
+    if (more.size() != widest_stripe) fail(Errc::corrupt, "a table of slots has a row of the wrong length");
+    std::vector<SlotBytes>& slots = groups.try_emplace(group, widest_stripe).first->second;
+    for (std::size_t slot = 0; slot < widest_stripe; ++slot) slots[slot] += more[slot];
   }
 }
 

@@ -55,10 +55,10 @@ void log_one(const event::Changed& changed) {
 void log_one(const event::Blocked& blocked) { log_version(warn, "room_wait", blocked.record); }
 
 void log_one(const event::Repaired& repaired) {
-  const bool whole = repaired.spare_nodes == limits::parity_shards;
-  log_version(
-      whole ? info : warn, "repair", repaired.record,
-      {{"whole", whole}, {"spare_nodes", or_null(repaired.spare_nodes)}, {"trouble", repaired.trouble}});
+  log_version(repaired.whole ? info : warn, "repair", repaired.record,
+              {{"whole", repaired.whole},
+               {"spare_nodes", or_null(repaired.spare_nodes)},
+               {"trouble", repaired.trouble}});
 }
 
 void log_one(const event::LossChanged& changed) {

@@ -121,7 +121,7 @@ void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::u
       const Millis on_its_way = std::chrono::floor<Millis>(Clock::now() - *bulk_since) - silent;
       const Millis allowed = std::min(std::max(on_its_way, bulk_replies_.usual()), net::tuning::patience);
       if (silent < allowed) return watch(node, link, ticket, pending, allowed, bulk_since);
-      if (silent < net::tuning::patience && bulk_replies_.many_late(silence_grace / 2))
+      if (silent < net::tuning::patience && bulk_replies_.many_late(silence_grace / 2, map()->protection()))
         return watch(node, link, ticket, pending, silent + silence_grace, bulk_since);
     }
     suspect(node);

@@ -38,12 +38,12 @@ class ReplyTimes {
     return sorted[(sorted.size() - 1) / 2];
   }
   /// Whether more nodes owe a reply for that long than parity could stand in for.
-  bool many_late(Millis time) const {
+  bool many_late(Millis time, Protection protection) const {
     const std::lock_guard lock(mutex_);
     std::set<NodeId> late;
     for (const auto& [asked, node] : awaited_) {
       if (asked + time > Clock::now()) break;
-      if (late.insert(node).second && late.size() > limits::parity_shards) return true;
+      if (late.insert(node).second && late.size() > protection.parity) return true;
     }
     return false;
   }

@@ -10,7 +10,6 @@ namespace {
 
 // Thinner shards would cost more in messages and padding than they save in parity.
 constexpr std::uint32_t smallest_shard_bytes = 16 * KiB;
-constexpr std::uint32_t fewest_slots = limits::parity_shards + 1;
 // A writer that changes groups opens more connections, so the other must be clearly emptier.
 constexpr double fill_margin_percent = 1.5;
 // So many spread evenly though each keeps its few connections: the slots of its first segment, and the group
@@ -66,9 +65,10 @@ std::optional<commit::StripeChoice> Placer::open_slots(const commit::ClusterMap&
 
 format::Placement Placer::draw(const commit::ClusterMap& map, const commit::StripeChoice& choice,
                                std::uint32_t length, std::uint64_t random) const {
+  const Protection protection = map.protection();
   const std::uint32_t width =
-      std::clamp(length / smallest_shard_bytes + limits::parity_shards, fewest_slots, choice.width());
-  return {static_cast<std::uint16_t>(spread_ % map.groups.size()), choice.draw(width, random)};
+      std::clamp(length / smallest_shard_bytes + protection.parity, protection.narrowest(), choice.width());
+  return format::Placement::of(spread_ % map.groups.size(), choice.draw(width, random), protection);
 }
 
 void Placer::consider_another_group(const commit::ClusterMap& map, std::uint64_t random) {
@@ -77,8 +77,9 @@ void Placer::consider_another_group(const commit::ClusterMap& map, std::uint64_t
 }
 
 std::uint32_t Placer::data_shards() {
-  const auto choice = open_slots(*links_.map());
-  return choice ? choice->width() - limits::parity_shards : 0;
+  const auto map = links_.map();
+  const auto choice = open_slots(*map);
+  return choice ? map->protection().data_shards(choice->width()) : 0;
 }
 
 std::optional<format::Placement> Placer::place(const format::SegmentId& id, std::uint32_t length) {

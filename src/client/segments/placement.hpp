@@ -13,6 +13,7 @@ class Placer {
 
   /// How many data shards a large segment would get now. 0 if too few nodes are up.
   std::uint32_t data_shards();
+  Protection protection() const { return links_.map()->protection(); }
   /// Empty if too few nodes are up.
   std::optional<format::Placement> place(const format::SegmentId& id, std::uint32_t length);
   /// Another placement for a segment that has been sent, on no slow node and none of those. Empty if too few

@@ -32,7 +32,7 @@ std::uint32_t SegmentWriter::data_shards() {
 }
 
 format::SegmentBuilder& SegmentWriter::open(std::size_t capacity) {
-  const std::size_t parity = capacity / data_shards() * limits::parity_shards;
+  const std::size_t parity = capacity / data_shards() * placer_.protection().parity;
   piece_ = memory_.take(capacity + parity, account_, setup_.patience.stop);
   return open_.emplace(id_);
 }

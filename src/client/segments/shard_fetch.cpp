@@ -173,7 +173,7 @@ bool ShardFetch::avoid_slow() {
   for (Shard& shard : shards_) {
     if (shard.out() || (map->up(holder_of(shard)) && !map->slow(holder_of(shard)))) continue;
     if (!shard.asked.empty() && !shard.awaited()) continue;
-    if (std::ranges::count_if(shards_, &Shard::out) >= limits::parity_shards) break;
+    if (std::ranges::count_if(shards_, &Shard::out) >= protection().parity) break;
     avoided = shard.avoided = true;
     links_.inquire_about(holder_of(shard), idle_inquiry);
   }
@@ -314,7 +314,7 @@ bool ShardFetch::collect() {
     const Instant now = Clock::now();
     const auto waited = std::chrono::ceil<Millis>(now - began);
     const auto age = std::chrono::ceil<Millis>(now - began_);
-    const bool few = awaited <= limits::parity_shards;
+    const bool few = awaited <= protection().parity;
     if (first != shards_.end() && waited > urgent_inquiry)
       links_.inquire_about(holder_of(*first),
                            few ? std::clamp(waited / 4, urgent_inquiry, idle_inquiry) : idle_inquiry);
@@ -322,7 +322,7 @@ bool ShardFetch::collect() {
     // Where many replies are as late, it is the reader's own link that is full.
     const bool stands_out = few && options_.priority == Priority::checkpoint && !options_.verify &&
                             age > idle_grace && age > idle_grace + replies.usual() * 5 / 4 &&
-                            !replies.many_late(age / 2);
+                            !replies.many_late(age / 2, protection());
     racing |= stands_out || now >= insists;
     if (racing || first == shards_.end()) {
       if (!take_replies() || redirected_) return false;
@@ -364,24 +364,22 @@ Result<Buffer> ShardFetch::finish() {
   return explain();
 }
 
-// A set is the shards that came, without one or two. To name one twice leaves out one.
+// A set is the shards that came, without at most as many as parity stands in for.
 Buffer ShardFetch::search() {
-  static_assert(limits::parity_shards == 2);
-  const auto without = [this](Shard& first, Shard& second) {
-    first.left_out = second.left_out = true;
-    auto tried = attempt([this] {
-      const Buffer bytes = assemble();
-      format::check_frames(bytes, range_.segment.id, range_.offset);
-      return bytes;
-    });
-    first.left_out = second.left_out = false;
-    return tried.ok() ? tried.value() : Buffer();
-  };
   // Leaving out a shard that has not come changes nothing, so the plain set is among these too.
-  for (std::size_t distance = 0; distance < shards_.size(); ++distance) {
-    for (std::size_t last = shards_.size(); last-- > distance;) {
-      if (Buffer bytes = without(shards_[last], shards_[last - distance]); !bytes.empty()) return bytes;
-    }
+  for (std::uint32_t count = 1; count <= protection().parity; ++count) {
+    std::vector<char> out(shards_.size());
+    std::fill_n(out.rbegin(), count, 1);
+    do {
+      for (std::size_t index = 0; index < out.size(); ++index) shards_[index].left_out = out[index] != 0;
+      auto tried = attempt([this] {
+        const Buffer bytes = assemble();
+        format::check_frames(bytes, range_.segment.id, range_.offset);
+        return bytes;
+      });
+      for (Shard& shard : shards_) shard.left_out = false;
+      if (tried.ok()) return tried.value();
+    } while (std::ranges::next_permutation(out).found);
   }
   return {};
 }
@@ -405,8 +403,9 @@ Buffer ShardFetch::assemble() const {
   for (std::uint32_t index = 0; index < shards_.size(); ++index) {
     const Shard& shard = shards_[index];
     if (shard.wanted.empty()) continue;
-    parts.push_back(shard.out() ? cut(format::rebuild(columns, index), rebuilt, shard.wanted)
-                                : cut(shard.bytes, shard.asked, shard.wanted));
+    parts.push_back(
+        shard.out() ? cut(format::rebuild(range_.segment.placement, columns, index), rebuilt, shard.wanted)
+                    : cut(shard.bytes, shard.asked, shard.wanted));
   }
   if (parts.size() == 1) return parts.front();
   std::byte* next = whole_.data();
@@ -422,7 +421,7 @@ Buffer ShardFetch::assemble() const {
 
 bool ShardFetch::too_many_gone() const {
   return std::ranges::count_if(shards_, [](const Shard& shard) { return surely_gone(shard.failure.code); }) >
-         limits::parity_shards;
+         protection().parity;
 }
 
 Status ShardFetch::explain() const {

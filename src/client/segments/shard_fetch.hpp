@@ -115,6 +115,7 @@ class ShardFetch {
   Buffer assemble() const;
   /// The bytes from some set of shards whose frames pass, or none.
   Buffer search();
+  Protection protection() const { return range_.segment.placement.protection(); }
   /// Makes the avoided shards a last resort. False if there are none.
   bool stop_avoiding();
   bool too_many_gone() const;

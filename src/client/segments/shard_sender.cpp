@@ -170,7 +170,7 @@ bool ShardSender::may_leave_out(const Flight& flight, const Shard& shard) {
 }
 
 void ShardSender::settle_if_ready(const FlightPtr& flight) {
-  if (flight->synced + 1 < flight->shards.size()) return;
+  if (flight->synced + Protection::left_out < flight->shards.size()) return;
   commit::Holding holding{flight->segment.placement};
   for (std::uint32_t index = 0; index < flight->shards.size(); ++index) {
     const Shard& shard = flight->shards[index];
@@ -234,12 +234,13 @@ std::optional<std::set<NodeId>> ShardSender::failed_nodes(const Flight& flight) 
     if (!known) nodes.insert(shard.node);
   }
   // A slow node whose room is needed will be in the next stripe too, which can do without one shard.
-  if (slow && needed == 1) ++failed;
+  if (slow && needed == Protection::left_out) failed += needed;
   if (!slow && flight.synced == flight.segment.placement.data_shards() &&
       Clock::now() - flight.last_synced < stand_in_grace)
     return std::nullopt;
   // If half of the nodes fail one writer, the fault is its own.
-  if (failed < 2 || 2 * nodes.size() >= present_nodes(map->members).size()) return std::nullopt;
+  if (failed <= Protection::left_out || 2 * nodes.size() >= present_nodes(map->members).size())
+    return std::nullopt;
   return nodes;
 }
 
@@ -282,12 +283,12 @@ bool ShardSender::held_up(const Flight& flight) {
     Status trouble = shard.failure;
     if (shard.silent()) trouble = {Errc::unavailable, "it is silent"};
     if (trouble.ok()) continue;
-    stuck += shard.awaits_drain ? 2 : 1;
+    stuck += shard.awaits_drain ? Protection::left_out + 1 : 1;
     if (worst.code == Errc::buffer_full) continue;
     worst = failure(trouble.code == Errc::buffer_full ? Errc::buffer_full : Errc::unavailable,
                     "too few nodes took a segment's shards; node {}: {}", shard.node, trouble.message);
   }
-  if (stuck < 2) return false;
+  if (stuck <= Protection::left_out) return false;
   const Millis limit =
       std::max(worst.code == Errc::buffer_full ? limits_.full : limits_.unavailable, full_grace);
   // After a drop, the verdict names the cause. It gets its time to come however long the shards had waited.

@@ -21,7 +21,7 @@ class Survey {
     std::set<NodeId> doubting;            ///< The nodes of those disks.
     bool copy = false;                    ///< A node that was asked for a staged copy has one.
     std::map<NodeId, Status> unanswered;  ///< The nodes that were asked in vain. They may hold more.
-    std::array<BootId, format::most_shards> boots{};  ///< Of the nodes that have those in place.
+    std::array<BootId, widest_stripe> boots{};  ///< Of the nodes that have those in place.
 
     /// Of the shards that are in place, by the survey's map.
     commit::Holding holding(const commit::ClusterMap& map) const;

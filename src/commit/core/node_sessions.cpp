@@ -135,7 +135,7 @@ void NodeSessions::set_nodes_aside() {
     if (!(few_unreachable && unreachable(id)) && (any_stalled || !facts(id).disk_stalled)) continue;
     std::vector<NodeId> others = taking_nodes();
     std::erase(others, id);
-    if (map_.domains.sizes(others).size() <= limits::parity_shards) continue;
+    if (!map_.domains.take_a_stripe(others)) continue;
     any_stalled |= facts(id).disk_stalled;
     set_aside_.insert(id);
     refresh(id);
@@ -147,7 +147,7 @@ void NodeSessions::set_nodes_aside() {
 void NodeSessions::avoid_nodes() {
   std::vector<NodeId> used = taking_nodes();
   std::erase_if(used, [this](NodeId id) { return nodes_[id].facts.out_of_space; });
-  if (map_.domains.sizes(used).size() <= limits::parity_shards) used = taking_nodes();
+  if (!map_.domains.take_a_stripe(used)) used = taking_nodes();
   const std::uint64_t least = best_use(sized(used), map_.domains).node_bytes;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     const bool avoided = map_.takes_shards(id) &&
@@ -258,8 +258,8 @@ std::uint64_t NodeSessions::unevenness() const {
 }
 
 std::uint16_t NodeSessions::live_slots(const Holding& holding) const {
-  if (holding.placement.group >= map_.groups.size()) return 0;
-  const Group& group = map_.groups[holding.placement.group];
+  if (holding.placement.group_number() >= map_.groups.size()) return 0;
+  const Group& group = map_.groups[holding.placement.group_number()];
   std::uint16_t slots = 0;
   for (const Holder& holder : holding.holders) {
     if (holder.slot < group.size() && !group[holder.slot].empty() &&

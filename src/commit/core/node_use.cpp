@@ -9,7 +9,7 @@ NodeUse even_use(const std::vector<SizedNode>& nodes, const Domains& domains) {
   std::vector<NodeId> ids(nodes.size());
   std::ranges::transform(nodes, ids.begin(), &SizedNode::id);
   const std::uint64_t least = std::ranges::min(nodes, {}, &SizedNode::bytes).bytes;
-  const Striping striping = best_striping(domains.sizes(ids));
+  const Striping striping = domains.striping(ids);
   return {least, static_cast<std::uint64_t>(static_cast<double>(least) * striping.usable_nodes()),
           striping.width};
 }
@@ -22,10 +22,10 @@ NodeUse best_use(std::vector<SizedNode> nodes, const Domains& domains) {
     return std::min<double>(use.width, slots);
   };
   const auto data = [&](const NodeUse& use) {
-    return static_cast<double>(use.bytes) * (1 - limits::parity_shards / width(use));
+    return static_cast<double>(use.bytes) * domains.protection.data_part(width(use));
   };
   // A cluster goes on with as few while a node is down or out of space, so a small one must not cost more.
-  constexpr std::uint32_t narrowest = limits::parity_shards + 1;
+  const std::uint32_t narrowest = domains.protection.narrowest();
   NodeUse best = even_use(nodes, domains);
   if (best.width < narrowest) return best;
   double most = data(best);

@@ -13,9 +13,10 @@ constexpr std::uint64_t parts_for_reliefs = 24;
 std::size_t count_live(const LiveFacts& nodes) { return nodes.size() - std::ranges::count(nodes, nullptr); }
 
 /// The data that domains of these sizes can hold, in units of one node's room.
-double data_room(std::vector<std::uint32_t> sizes) {
+double data_room(std::vector<std::uint32_t> sizes, Protection protection) {
   std::erase(sizes, 0);
-  return sizes.size() > limits::parity_shards ? best_striping(sizes).data_nodes() : 0;
+  return sizes.size() >= protection.narrowest() ? data_nodes(best_striping(sizes, protection), protection)
+                                                : 0;
 }
 
 /// By node, the part of the room that is lost while stripes go without it. Its rack's other nodes take its
@@ -26,7 +27,7 @@ std::vector<double> costs_of_absence(const ClusterMap& map) {
   for (NodeId id = 0; id < map.nodes.size(); ++id) {
     if (map.takes_new_segments(id)) ++sizes.at(map.domains.of(takers.emplace_back(id)));
   }
-  const double whole = data_room(sizes);
+  const double whole = data_room(sizes, map.protection());
   std::map<std::uint32_t, double> by_size;
   std::vector<double> costs(map.nodes.size());
   for (const NodeId id : takers) {
@@ -34,7 +35,7 @@ std::vector<double> costs_of_absence(const ClusterMap& map) {
     if (fresh && whole > 0) {
       std::vector<std::uint32_t> rest = sizes;
       --rest[map.domains.of(id)];
-      cost->second -= data_room(std::move(rest)) / whole;
+      cost->second -= data_room(std::move(rest), map.protection()) / whole;
     }
     costs[id] = cost->second;
   }

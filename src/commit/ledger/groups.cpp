@@ -264,7 +264,7 @@ class Regrouping {
   // Writers must not wait for slots that are themselves waiting for open versions, nor for a replacement
   // that cannot begin while a node is down.
   void add_group() {
-    const auto enough = [this] { return map_.domains.sizes(candidates_).size() > limits::parity_shards; };
+    const auto enough = [this] { return map_.domains.take_a_stripe(candidates_); };
     if (!enough()) candidates_.insert(candidates_.end(), waiting_.begin(), waiting_.end());
     if (!enough()) return;
     groups_.emplace_back();

@@ -53,6 +53,8 @@ struct ClusterMap {
   Domains domains;
   std::uint64_t founding = 0;  ///< That of the ClusterRecord.
 
+  /// Of new stripes. Each that exists has its own, in its placement.
+  Protection protection() const { return domains.protection; }
   bool up(NodeId node) const { return node < nodes.size() && nodes[node].up; }
   bool takes_shards(NodeId node) const {
     return up(node) && (node >= members.size() || members[node].active());

@@ -19,6 +19,7 @@ struct Repaired {
   Record record;
   std::optional<std::uint32_t> spare_nodes;
   std::string trouble;
+  bool whole = false;
 };
 /// The archive was found to lack some of a version, or a mend has ended.
 struct LossChanged {

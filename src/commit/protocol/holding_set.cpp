@@ -5,7 +5,7 @@
 namespace cairn::commit {
 
 bool HoldingSet::Joined::agrees_with(const Joined& other) const {
-  for (std::size_t slot = 0; slot < group_slots; ++slot) {
+  for (std::size_t slot = 0; slot < widest_stripe; ++slot) {
     if (((slots & other.slots) >> slot & 1) != 0 && holders[slot] != other.holders[slot]) return false;
   }
   return true;
@@ -18,7 +18,7 @@ HoldingSet::Joined HoldingSet::Joined::of(const Holding& holding) {
 }
 
 bool HoldingSet::covers(const Holding& holding) const {
-  const auto group = groups_.find(holding.placement.group_number());
+  const auto group = groups_.find({holding.placement.group_number(), holding.placement.protection()});
   const Joined given = Joined::of(holding);
   return group != groups_.end() && std::ranges::any_of(group->second, [&](const Joined& known) {
            const auto within = [&](std::uint16_t slots) {
@@ -33,7 +33,7 @@ bool HoldingSet::covers(const Holding& holding) const {
 
 void HoldingSet::add(const Holding& holding) {
   const Joined given = Joined::of(holding);
-  std::vector<Joined>& group = groups_[holding.placement.group_number()];
+  std::vector<Joined>& group = groups_[{holding.placement.group_number(), holding.placement.protection()}];
   const auto fitting = std::ranges::find_if(group, std::bind_front(&Joined::agrees_with, &given));
   Joined& into = fitting != group.end() ? *fitting : group.emplace_back();
   into.slots |= given.slots;
@@ -44,9 +44,9 @@ void HoldingSet::add(const Holding& holding) {
 
 std::vector<Holding> HoldingSet::joined() const {
   std::vector<Holding> all;
-  for (const auto& [number, group] : groups_) {
+  for (const auto& [key, group] : groups_) {
     for (const Joined& one : group) {
-      Holding& holding = all.emplace_back(format::Placement{number, one.slots});
+      Holding& holding = all.emplace_back(format::Placement::of(key.first, one.slots, key.second));
       for (const std::optional<Holder>& holder : one.holders) {
         if (holder) holding.holders.push_back(*holder);
       }

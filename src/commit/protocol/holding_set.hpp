@@ -20,18 +20,17 @@ class HoldingSet {
   std::vector<Holding> joined() const;
 
  private:
-  static constexpr std::size_t group_slots = limits::data_shards + limits::parity_shards;
-
   struct Joined {
     std::uint16_t slots = 0;
-    std::array<std::optional<Holder>, group_slots> holders;
+    std::array<std::optional<Holder>, widest_stripe> holders;
     std::set<std::uint16_t> stripes;
 
     static Joined of(const Holding& holding);
     bool agrees_with(const Joined& other) const;
   };
 
-  std::map<std::uint16_t, std::vector<Joined>> groups_;
+  /// By group, and by the protection of its stripes.
+  std::map<std::pair<std::uint16_t, Protection>, std::vector<Joined>> groups_;
 };
 
 }  // namespace cairn::commit

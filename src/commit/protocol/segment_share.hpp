@@ -24,7 +24,7 @@ class SegmentShare {
     const auto [bytes, turn] = loads.top();
     loads.pop();
     loads.emplace(bytes + segment.length, turn);
-    return (turn + std::uint64_t{width} * parts_ / format::most_shards) % parts_ == part_;
+    return (turn + std::uint64_t{width} * parts_ / widest_stripe) % parts_ == part_;
   }
 
  private:

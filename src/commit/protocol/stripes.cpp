@@ -21,7 +21,8 @@ bool is_second_slot(const ClusterMap& map, const Group& group, const Slot& slot)
 }
 
 StripeChoice::StripeChoice(const ClusterMap& map, const Group& group,
-                           const std::function<bool(NodeId)>& wanted) {
+                           const std::function<bool(NodeId)>& wanted)
+    : protection_(map.protection()) {
   std::map<std::uint32_t, std::vector<std::uint32_t>> by_domain;
   for (std::uint32_t slot = 0; slot < group.size(); ++slot) {
     if (group[slot].empty() || is_second_slot(map, group, group[slot])) continue;
@@ -38,14 +39,14 @@ void StripeChoice::measure() {
   std::erase(domains_, std::vector<std::uint32_t>());
   sizes_.clear();
   for (const std::vector<std::uint32_t>& domain : domains_) sizes_.push_back(domain.size());
-  width_ = sizes_.size() > limits::parity_shards ? best_striping(sizes_).width : 0;
+  width_ = sizes_.size() >= protection_.narrowest() ? best_striping(sizes_, protection_).width : 0;
 }
 
 // The reliefs lie end to end as the domains do below, so all stripes lose about equally many slots.
 StripeChoice StripeChoice::without_relieved(std::uint64_t random) const {
   StripeChoice rest = *this;
   const std::uint32_t most =
-      (std::reduce(sizes_.begin(), sizes_.end()) - limits::parity_shards) / parts_of_a_stripe;
+      protection_.data_shards(std::reduce(sizes_.begin(), sizes_.end())) / parts_of_a_stripe;
   if (most == 0) return rest;
   std::uint32_t total = 0;
   for (const auto& [slot, relief] : reliefs_) total += relief;
@@ -64,7 +65,7 @@ StripeChoice StripeChoice::without_relieved(std::uint64_t random) const {
 std::uint16_t StripeChoice::draw(std::uint32_t width, std::uint64_t random) const {
   if (width == width_ && !reliefs_.empty()) {
     const StripeChoice rest = without_relieved(mix(random));
-    if (rest.width_ + (width - limits::parity_shards) / parts_of_a_stripe >= width)
+    if (rest.width_ + protection_.data_shards(width) / parts_of_a_stripe >= width)
       return rest.draw_evenly(std::min(rest.width_, width), random);
   }
   return draw_evenly(width, random);

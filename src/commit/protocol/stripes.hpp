@@ -24,6 +24,7 @@ class StripeChoice {
   StripeChoice without_relieved(std::uint64_t random) const;
   std::uint16_t draw_evenly(std::uint32_t width, std::uint64_t random) const;
 
+  Protection protection_;
   std::map<std::uint32_t, std::uint32_t> reliefs_;   ///< By slot, for those that have one.
   std::vector<std::vector<std::uint32_t>> domains_;  ///< The slots of each.
   std::vector<std::uint32_t> sizes_;

@@ -58,11 +58,9 @@ void check_array_name(std::string_view array) { check_name("array name", array, 
 
 void check_holdings(const std::vector<Holding>& holdings) {
   for (const Holding& holding : holdings) {
-    if (holding.placement.shards() <= limits::parity_shards)
-      fail(Errc::invalid, "a receipt names a segment with no data shard");
+    if (!holding.placement.has_data()) fail(Errc::invalid, "a receipt names a segment with no data shard");
     for (const Holder& holder : holding.holders) {
-      if (holder.slot >= limits::data_shards + limits::parity_shards ||
-          (holding.placement.slots >> holder.slot & 1) == 0)
+      if (holder.slot >= widest_stripe || (holding.placement.slots >> holder.slot & 1) == 0)
         fail(Errc::invalid, "a receipt names a holder of a slot that has no shard");
     }
   }

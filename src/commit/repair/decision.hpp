@@ -8,6 +8,8 @@ namespace cairn::commit {
 
 /// How many more nodes the worst-off segment could lose: 2 when whole, negative when it cannot be read.
 int spare_shards(const NodeSessions& roster, const Holding& holding);
+/// Whether it can spare all that its parity allows.
+bool is_whole(const NodeSessions& roster, const Holding& holding);
 /// Whether one failure domain has more of a segment's shards than its parity covers, as it may after the
 /// domains have changed.
 bool crowded(const NodeSessions& roster, const Holding& holding);

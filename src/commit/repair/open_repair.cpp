@@ -56,7 +56,7 @@ void OpenRepair::note_old_holders() {
 
 bool OpenRepair::mended(const OpenVersion& version, const Watch& watch, Holding holding) const {
   const NodeSessions& roster = state_.roster;
-  const std::size_t group = holding.placement.group;
+  const std::size_t group = holding.placement.group_number();
   for (std::size_t slot = 0; group < groups_.size() && slot < groups_[group].size(); ++slot) {
     if (groups_[group][slot].empty() || std::ranges::count(holding.holders, slot, &Holder::slot) > 0)
       continue;
@@ -66,7 +66,7 @@ bool OpenRepair::mended(const OpenVersion& version, const Watch& watch, Holding 
         (old == watch.old_holders.end() || old->second == node))
       holding.placement.slots &= ~(1U << slot);
   }
-  return spare_shards(roster, holding) == limits::parity_shards;
+  return is_whole(roster, holding);
 }
 
 void OpenRepair::collect(OpenVersion& version, Watch& watch) {

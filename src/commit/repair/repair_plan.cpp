@@ -21,8 +21,8 @@ constexpr Millis tries_elsewhere = 10s;
 
 bool lacks_only_dead_nodes(const NodeSessions& roster, const Holding& holding) {
   const ClusterMap& map = roster.map();
-  if (holding.placement.group >= map.groups.size()) return false;
-  const Group& group = map.groups[holding.placement.group];
+  if (holding.placement.group_number() >= map.groups.size()) return false;
+  const Group& group = map.groups[holding.placement.group_number()];
   const std::uint32_t missing = holding.placement.slots & ~roster.live_slots(holding);
   for (std::size_t slot = 0; slot < group.size(); ++slot) {
     if ((missing >> slot & 1) != 0 && !group[slot].empty() && map.up(group[slot].front())) return false;
@@ -110,7 +110,9 @@ std::optional<TxnId> RepairPlan::first_due() const {
 void RepairPlan::add(TxnId txn) {
   const bool still_coming =
       state_.ledger.at(txn).ranks >= timing::hurried_ranks && state_.roster.map().down_nodes().empty();
-  due_[txn] = {.at = state_.now + (still_coming ? timing::late_shards : 0ms), .spare = true, .last_spare = 1};
+  due_[txn] = {.at = state_.now + (still_coming ? timing::late_shards : 0ms),
+               .spare = true,
+               .last_spare = static_cast<std::uint32_t>(state_.roster.map().protection().margin())};
   line_up(txn);
   tell_nodes(txn);
 }
@@ -180,24 +182,30 @@ void RepairPlan::advance(OpenVersions& versions) {
       ++entry;
       continue;
     }
-    int least = done ? limits::parity_shards : 0;
+    int least = done ? static_cast<int>(state_.roster.map().protection().parity) : 0;
     const std::vector<Holding> holdings = spread.holdings();
     for (const Holding& holding : holdings) least = std::min(least, spare_shards(state_.roster, holding));
+    const bool whole =
+        done && std::ranges::all_of(holdings, std::bind_front(is_whole, std::cref(state_.roster)));
     crowded_.erase(txn);
     if (std::ranges::any_of(holdings, std::bind_front(crowded, std::cref(state_.roster))))
       crowded_.insert(txn);
     const auto surveyed = done ? std::optional<std::uint32_t>(std::max(least, 0)) : std::nullopt;
     if (const Due& before = due_[txn]; surveyed != before.surveyed || trouble.code != before.trouble.code)
-      state_.events.emplace_back(event::Repaired{state_.ledger.at(txn), surveyed, trouble.message});
-    if (least == limits::parity_shards && !state_.roster.any_leaving(holdings)) {
+      state_.events.emplace_back(event::Repaired{state_.ledger.at(txn), surveyed, trouble.message, whole});
+    if (whole && !state_.roster.any_leaving(holdings)) {
       due_.erase(txn);
     } else {
       // A survey has every node ask every other.
       const bool in_vain =
           done && !state_.roster.map().down_nodes().empty() &&
           std::ranges::all_of(holdings, std::bind_front(lacks_only_dead_nodes, std::cref(state_.roster)));
-      due_[txn] = {state_.now + (in_vain ? rest_while_nodes_are_down : timing::repair_retry), trouble,
-                   least > 0, surveyed, surveyed.value_or(0)};
+      due_[txn] = {state_.now + (in_vain ? rest_while_nodes_are_down : timing::repair_retry),
+                   trouble,
+                   least > 0,
+                   surveyed,
+                   surveyed.value_or(0),
+                   whole};
       line_up(txn);
     }
     entry = running_.erase(entry);
@@ -212,16 +220,15 @@ bool RepairPlan::under_way() const {
 }
 
 bool RepairPlan::fell_short() const {
-  return std::ranges::any_of(due_ | std::views::values, [](const Due& due) {
-    return due.surveyed && due.surveyed != limits::parity_shards;
-  });
+  return std::ranges::any_of(due_ | std::views::values,
+                             [](const Due& due) { return due.surveyed && !due.whole; });
 }
 
 std::vector<Exposure> RepairPlan::exposed() const {
   std::vector<Exposure> all;
   for (const auto& [txn, due] : due_) {
     const Record& record = state_.ledger.at(txn);
-    if (due.surveyed != limits::parity_shards)
+    if (!due.surveyed || !due.whole)
       all.push_back({record.run, record.version, due.surveyed, due.trouble.message});
   }
   return all;
@@ -239,11 +246,10 @@ void RepairPlan::describe(Health& health) const {
   }
   // Until a survey has ended, each failure domain with a node down may have taken a shard.
   const ClusterMap& map = state_.roster.map();
-  const auto down =
-      std::min<std::uint32_t>(map.domains.sizes(map.down_nodes()).size(), limits::parity_shards);
+  const std::uint32_t parity = map.protection().parity;
+  const auto down = std::min<std::uint32_t>(map.domains.sizes(map.down_nodes()).size(), parity);
   for (const auto& [txn, due] : due_) {
-    health.spare_nodes =
-        std::min({health.spare_nodes, due.last_spare, due.surveyed.value_or(limits::parity_shards - down)});
+    health.spare_nodes = std::min({health.spare_nodes, due.last_spare, due.surveyed.value_or(parity - down)});
     health.needs_recovery |= due.trouble.code == Errc::lost;
     if (due.trouble.ok() || health.problems.size() >= 20) continue;
     health.problems.push_back(

@@ -44,8 +44,9 @@ class RepairPlan {
     bool spare = false;
     std::optional<std::uint32_t>
         surveyed;  ///< Its fewest spare shards, if nothing has happened since the survey.
-    std::uint32_t last_spare = limits::parity_shards;  ///< The same by the last survey, or 0 if that failed.
-    Millis untroubled{0};                              ///< When its repair last had no failed portion.
+    std::uint32_t last_spare = UINT32_MAX;  ///< The same by the last survey, or 0 if that failed.
+    bool whole = false;                     ///< That survey found no shard missing.
+    Millis untroubled{0};                   ///< When its repair last had no failed portion.
   };
 
   bool needs_parity(TxnId txn) const;

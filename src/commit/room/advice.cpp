@@ -33,8 +33,8 @@ double parity_factor(const ClusterMap& map) {
     const std::size_t width = StripeChoice(map, group, [](NodeId) { return true; }).width();
     if (width > 0) narrowest = std::min(width, narrowest.value_or(width));
   }
-  const std::size_t width = narrowest.value_or(limits::parity_shards + 1);
-  return ratio(width, width - limits::parity_shards);
+  const std::size_t width = narrowest.value_or(map.protection().narrowest());
+  return ratio(width, map.protection().data_shards(width));
 }
 
 struct ByteCost {
@@ -43,7 +43,7 @@ struct ByteCost {
 };
 
 /// Of each byte put, with the worst compression of the run's recent versions, or else none.
-ByteCost cost_of_a_byte(const Ledger& ledger, const std::string& run, double parity) {
+ByteCost cost_of_a_byte(const Ledger& ledger, const std::string& run, Protection protection, double parity) {
   double compression = 0;
   double striping = HUGE_VAL;
   std::size_t heeded = 0;
@@ -56,7 +56,7 @@ ByteCost cost_of_a_byte(const Ledger& ledger, const std::string& run, double par
     // Short segments take more room in every version. Those that were narrowed or placed again while nodes
     // were away say nothing of the next, so the best counts, and no more than plain copies.
     const std::uint64_t copies =
-        (limits::parity_shards + 1) * (totals.stored_bytes + totals.segments * format::disk_bytes(0));
+        protection.narrowest() * (totals.stored_bytes + totals.segments * format::disk_bytes(0));
     striping = std::min(striping, ratio(std::min(totals.footprint, copies), totals.stored_bytes));
     if (++heeded == versions_heeded) break;
   }
@@ -168,7 +168,7 @@ class ReadBackLine {
 Advice advise(const CoordinatorState& state, const OpenVersions& versions, const DrainPace& pace,
               bool in_outage, const std::string& run, std::uint64_t bytes) {
   const double parity = parity_factor(state.roster.map());
-  const auto [compression, cost] = cost_of_a_byte(state.ledger, run, parity);
+  const auto [compression, cost] = cost_of_a_byte(state.ledger, run, state.roster.map().protection(), parity);
   const auto largest_in = [&](std::uint64_t room) {
     return whole(static_cast<double>(room - std::min(room, least_footprint)) / cost);
   };

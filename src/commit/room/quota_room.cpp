@@ -26,8 +26,8 @@ Victim break_quota_deadlock(const CoordinatorState& state, const Line& line, con
 double narrowing(const NodeSessions& roster) {
   const ClusterMap& map = roster.map();
   const auto data_part = [&](const std::vector<NodeId>& nodes) {
-    const double width = std::max(best_striping(map.domains.sizes(nodes)).width, limits::parity_shards + 1);
-    return 1 - limits::parity_shards / width;
+    return map.protection().data_part(
+        std::max(map.domains.striping(nodes).width, map.protection().narrowest()));
   };
   std::vector<NodeId> nodes = active_nodes(map.members);
   std::erase_if(nodes, [&](NodeId node) { return map.avoided(node) && !roster.facts(node).out_of_space; });

@@ -13,7 +13,7 @@ Decision judge_blank(const Evidence& evidence) {
   const Census& census = *evidence.census;
   // A node that is new to the cluster has no disk that could be missing.
   if (census.served && !census.met_self) return Decision::serve;
-  if (census.doubted < limits::parity_shards)
+  if (census.doubted < Protection::least_parity)
     return census.met_any ? Decision::serve_as_replacement : Decision::serve;
   if (!census.met_any) {
     if (!evidence.archive) return Decision::ask_archive;
@@ -23,7 +23,7 @@ Decision judge_blank(const Evidence& evidence) {
       return census.any_named ? Decision::serve : Decision::refuse_founding;
     if (evidence.archive == ArchiveSays::nothing) return Decision::await_nodes;
   }
-  return census.blank < limits::parity_shards ? Decision::await_nodes : Decision::await_operator;
+  return census.blank < Protection::least_parity ? Decision::await_nodes : Decision::await_operator;
 }
 
 // The archive's word is best, since it also shows a wrong url. While it cannot tell, the other nodes do.

@@ -30,7 +30,7 @@ bool far_behind(const commit::WayPace& own, const commit::WayPace& usual) {
 }
 
 bool has_queue(const commit::WayPace& pace, Millis time) {
-  constexpr std::uint64_t shard_bytes = limits::segment_bytes / limits::data_shards;
+  constexpr std::uint64_t shard_bytes = limits::segment_bytes / Protection::most_data_shards;
   return pace.transfers * shard_bytes * (1s / time) >= pace.bytes_per_s;
 }
 

@@ -95,13 +95,15 @@ std::vector<Buffer> rebuild_from_shards(Resources& node, const commit::ClusterMa
     if (!shard.ok() || shard.value().size() != segment.shard_bytes()) return {};
     shards[index] = std::move(shard.value());
   }
-  for (std::uint32_t index = 0; index < needed; ++index) shards[index] = format::rebuild(shards, index);
+  for (std::uint32_t index = 0; index < needed; ++index)
+    shards[index] = format::rebuild(segment.placement, shards, index);
   if (!data_passes(segment, shards)) return {};
   // Only the data has been checked, so parity is made anew.
   std::fill(shards.begin() + needed, shards.end(), Buffer());
   std::vector<Buffer> rebuilt;
   rebuilt.reserve(mending.gaps.size());
-  for (const Gap& gap : mending.gaps) rebuilt.push_back(format::rebuild(shards, gap.index));
+  for (const Gap& gap : mending.gaps)
+    rebuilt.push_back(format::rebuild(segment.placement, shards, gap.index));
   return rebuilt;
 }
 

@@ -183,7 +183,7 @@ TEST_F(Scoped, AVersionFailsIfItsShardsNamesAreTakenByOtherBytes) {
   auto writing = store.run(mine).begin(2, {0, 1, "job"});
   const TxnId txn = owner.ask(query::Outcome{mine, 2, "job"}, patience).records.at(0).txn;
   for (NodeId node = 0; node < owner.links.size(); ++node) {
-    for (std::uint8_t index = 0; index < limits::data_shards + limits::parity_shards; ++index) {
+    for (std::uint8_t index = 0; index < widest_stripe; ++index) {
       call(owner, PutShard{}, node,
            client::shard_record({{{txn, 0, commit::nonces_per_block}}}, index,
                                 Buffer::copy_of(bytes_of("other"))))

@@ -223,7 +223,7 @@ TEST(Counts, JoinedHoldingsHaveTheSpareShardsOfTheirWorstSegment) {
       if ((down >> node & 1) == 0) roster.arrive({node, 1, {mix(node + 1)}, NodeFacts{}}, 0ms);
     }
     HoldingSet holdings;
-    int least = limits::parity_shards;
+    int least = Protection::least_parity;
     for (auto segments = 1 + random() % 6; segments > 0; --segments) {
       const std::uint16_t missing = random() % 4 == 0 ? few_slots() : 0;
       const Holding holding = racked(0, random(), missing);
@@ -232,10 +232,23 @@ TEST(Counts, JoinedHoldingsHaveTheSpareShardsOfTheirWorstSegment) {
     }
     HoldingSet twice;
     for (const Holding& holding : holdings.joined()) twice.add(holding);
-    int joined = limits::parity_shards;
+    int joined = Protection::least_parity;
     for (const Holding& holding : twice.joined()) joined = std::min(joined, spare_shards(roster, holding));
     ASSERT_EQ(joined, least) << "trial " << trial;
   }
+}
+
+TEST(HoldingSet, KeepsEachStripesProtection) {
+  const Holding usual = racked(0, 1, 0);
+  Holding stronger = usual;
+  stronger.placement = format::Placement::of(0, usual.placement.slots, {Protection::most_parity});
+  HoldingSet holdings;
+  holdings.add(stronger);
+  EXPECT_FALSE(holdings.covers(usual));
+  holdings.add(usual);
+  const std::vector<Holding> joined = holdings.joined();
+  ASSERT_EQ(joined.size(), 2);
+  EXPECT_TRUE(joined[0].placement == usual.placement && joined[1].placement == stronger.placement);
 }
 
 }  // namespace

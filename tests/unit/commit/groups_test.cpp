@@ -79,7 +79,7 @@ TEST(Domains, RacksCountWhenThereAreFourOfComparableSize) {
 }
 
 TEST(Stripes, TheWidthIsThatWhichStoresMost) {
-  const auto width = [](const std::vector<std::uint32_t>& sizes) { return best_striping(sizes).width; };
+  const auto width = [](const std::vector<std::uint32_t>& sizes) { return best_striping(sizes, {}).width; };
   EXPECT_EQ(width({2, 1, 1, 1, 1, 1}), 6U);
   EXPECT_EQ(width({8, 8, 8, 8, 8, 8, 8, 8, 1}), 8U);
   EXPECT_EQ(width({2, 2, 2, 1}), 4U);
@@ -95,7 +95,7 @@ TEST(Stripes, NoTwoShardsShareARackAndTheNodesFillEvenly) {
     for (std::uint32_t draw = 0; draw < 32'000; ++draw) {
       const std::size_t group = draw % cluster.map.groups.size();
       const StripeChoice choice = cluster.choice(group);
-      ASSERT_EQ(choice.width(), best_striping(sizes).width);
+      ASSERT_EQ(choice.width(), best_striping(sizes, {}).width);
       const std::uint32_t width = draw % 3 == 0 ? 3 : choice.width();
       const std::vector<NodeId> nodes = cluster.holders(group, choice.draw(width, mix(draw)));
       ASSERT_EQ(cluster.map.domains.sizes(nodes), std::vector<std::uint32_t>(width, 1));

@@ -165,7 +165,7 @@ TEST(Shares, NineTenthsOfTheRoomFitBesideASlowerNodeInRacksToo) {
         weigh_pace_against_room(std::array{relief}, {all, all, limit}, map);
         const StripeChoice choice(map, map.groups[0], [&](NodeId node) { return !map.spared(node); });
         const std::uint16_t slots = choice.draw(choice.width(), mix(all));
-        const std::uint64_t shard = MiB / (std::popcount(slots) - limits::parity_shards);
+        const std::uint64_t shard = MiB / (std::popcount(slots) - Protection::least_parity);
         for (int slot = 0; slot < count; ++slot)
           held[map.groups[0][slot].front()] += (slots >> slot & 1) * shard;
         all += std::popcount(slots) * shard;

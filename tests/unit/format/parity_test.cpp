@@ -3,6 +3,9 @@
 #include <gtest/gtest.h>
 #include <cairn/error.hpp>
 
+#include <algorithm>
+#include <numeric>
+
 #include "base/crc32c.hpp"
 #include "format/frame.hpp"
 #include "unit/format/bytes.hpp"
@@ -11,14 +14,17 @@
 namespace cairn::format {
 namespace {
 
-std::vector<Buffer> shards_of(const std::string& bytes, std::uint32_t k) {
-  const SegmentRef segment{
-      {}, static_cast<std::uint32_t>(bytes.size()), {0, static_cast<std::uint16_t>((4U << k) - 1)}};
+Placement stripe_of(std::uint32_t k, Protection protection = {}) {
+  return Placement::of(7, (1U << (k + protection.parity)) - 1, protection);
+}
+
+std::vector<Buffer> shards_of(const std::string& bytes, std::uint32_t k, Protection protection = {}) {
+  const SegmentRef segment{{}, static_cast<std::uint32_t>(bytes.size()), stripe_of(k, protection)};
   return cut(segment, Buffer::copy_of(bytes_of(bytes + std::string(cut_padding_bytes, '?'))));
 }
 
 TEST(Parity, DataShardsAreTheSegmentThenZeros) {
-  for (std::uint32_t k = 1; k <= limits::data_shards; ++k) {
+  for (std::uint32_t k = 1; k <= Protection::most_data_shards; ++k) {
     for (const std::uint32_t length : {1U, 64 * k, 64 * k + 1, 5000U}) {
       const std::string bytes = samples::noise(length).bytes;
       const auto shards = shards_of(bytes, k);
@@ -32,7 +38,7 @@ TEST(Parity, DataShardsAreTheSegmentThenZeros) {
 
 TEST(Parity, AnyRangeOfAnyTwoLostShardsIsRebuilt) {
   std::mt19937_64 random(1);
-  for (std::uint32_t k = 1; k <= limits::data_shards; ++k) {
+  for (std::uint32_t k = 1; k <= Protection::most_data_shards; ++k) {
     const auto whole = shards_of(samples::noise(300 * k, k).bytes, k);
     for (std::uint32_t wanted = 0; wanted < k + 2; ++wanted) {
       for (std::uint32_t also_lost = 0; also_lost < k + 2; ++also_lost) {
@@ -41,10 +47,37 @@ TEST(Parity, AnyRangeOfAnyTwoLostShardsIsRebuilt) {
         std::vector<Buffer> left = whole;
         for (Buffer& shard : left) shard = shard.slice(offset, size);
         left[wanted] = left[also_lost] = {};
-        ASSERT_EQ(text_of(rebuild(left, wanted)), text_of(whole[wanted]).substr(offset, size))
+        ASSERT_EQ(text_of(rebuild(stripe_of(k), left, wanted)), text_of(whole[wanted]).substr(offset, size))
             << "k " << k << ", lost " << wanted << " and " << also_lost;
       }
     }
+  }
+}
+
+TEST(Parity, AStripeSurvivesAsManyLossesAsItsPlacementSays) {
+  std::mt19937_64 random(2);
+  for (int round = 0; round < 2000; ++round) {
+    const Protection protection{Protection::least_parity + static_cast<std::uint32_t>(random() % 2)};
+    const std::uint32_t k = 1 + random() % protection.data_shards(widest_stripe);
+    const Placement placement = stripe_of(k, protection);
+    ASSERT_TRUE(placement.group_number() == 7 && placement.protection() == protection &&
+                placement.data_shards() == k);
+    const std::string bytes = samples::noise(1 + random() % 3000, round).bytes;
+    const std::vector<Buffer> whole = shards_of(bytes, k, protection);
+    // So shards of two placements that share a name have the same bytes.
+    const std::vector<Buffer> usual = shards_of(bytes, k);
+    for (std::size_t index = 0; index < usual.size(); ++index)
+      ASSERT_EQ(text_of(whole[index]), text_of(usual[index]));
+
+    std::vector<std::uint32_t> order(whole.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::shuffle(order, random);
+    std::vector<Buffer> left = whole;
+    for (const std::uint32_t lost : std::span(order).first(protection.parity)) left[lost] = {};
+    for (const std::uint32_t lost : std::span(order).first(protection.parity))
+      ASSERT_EQ(text_of(rebuild(placement, left, lost)), text_of(whole[lost])) << "round " << round;
+    left[order.back()] = {};
+    EXPECT_THROW(rebuild(placement, left, order.back()), Invalid);
   }
 }
 
@@ -52,9 +85,9 @@ TEST(Parity, TooFewOrUnequalShardsAreAnError) {
   auto shards = shards_of(samples::noise(1000).bytes, 3);
   shards[0] = shards[1] = {};
   shards[2] = shards[2].slice(0, 5);
-  EXPECT_THROW(rebuild(shards, 0), Corrupt);
+  EXPECT_THROW(rebuild(stripe_of(3), shards, 0), Corrupt);
   shards[2] = {};
-  EXPECT_THROW(rebuild(shards, 0), Invalid);
+  EXPECT_THROW(rebuild(stripe_of(3), shards, 0), Invalid);
 }
 
 TEST(Parity, WrongShardsAreFoundByTheFrames) {
@@ -86,7 +119,7 @@ TEST(Parity, WrongShardsAreFoundByTheFrames) {
 
 TEST(Parity, KeepsItsStoredForm) {
   std::uint32_t sum = 0;
-  for (std::uint32_t k = 1; k <= limits::data_shards; ++k) {
+  for (std::uint32_t k = 1; k <= Protection::most_data_shards; ++k) {
     for (const Buffer& shard : shards_of(samples::noise(2000).bytes, k)) sum = crc32c(shard, sum);
   }
   EXPECT_EQ(sum, 679999069);

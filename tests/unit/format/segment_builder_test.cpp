@@ -37,15 +37,16 @@ class BothWays {
     builder_.add_copy(encoder_.compress(bytes_of(raw), {}, effort, span_of(scratch)));
   }
 
-  void expect_same_shards(std::uint32_t k) {
+  void expect_same_shards(std::uint32_t k, Protection protection = {}) {
     ASSERT_EQ(builder_.size(), plain_.size());
     check_frames(bytes_of(plain_), id, 0);
-    const SegmentRef segment = segment_of(plain_.size(), k);
+    SegmentRef segment = segment_of(plain_.size(), k);
+    segment.placement = Placement::of(0, (1U << (k + protection.parity)) - 1, protection);
     const auto expected =
         cut(segment, Buffer::copy_of(bytes_of(plain_ + std::string(cut_padding_bytes, '?'))));
     const auto records = std::move(builder_).cut(segment);
     ASSERT_EQ(records.size(), expected.size());
-    for (std::uint32_t index = 0; index < k + 2; ++index) {
+    for (std::uint32_t index = 0; index < k + protection.parity; ++index) {
       const std::string record = joined(records[index]);
       ASSERT_TRUE(record.substr(shard_header_bytes) == text_of(expected[index])) << index << " of " << k;
       EXPECT_EQ(check_shard(bytes_of(record)).id, (ShardId{id, static_cast<std::uint8_t>(index)}));
@@ -88,13 +89,14 @@ TEST(SegmentBuilder, AnyMixOfFramesGivesTheShardsOfThePlainSegment) {
   const std::string kinds[] = {samples::noise(2 * limits::frame_bytes).bytes,
                                samples::text(2 * limits::frame_bytes).bytes};
   std::mt19937_64 random(1);
-  for (std::uint32_t round = 0; round < 140; ++round) {
+  for (std::uint32_t round = 0; round < 210; ++round) {
     BothWays segment;
     for (std::size_t left = 1 + random() % 24; left > 0; --left) {
       const std::size_t size = 1 + random() % (limits::frame_bytes >> random() % 14);
       segment.add(std::string_view(kinds[random() % 2]).substr(random() % 999, size), random() % 2 == 0);
     }
-    segment.expect_same_shards(1 + round % limits::data_shards);
+    const Protection protection{round < 140 ? Protection::least_parity : Protection::most_parity};
+    segment.expect_same_shards(1 + round % protection.data_shards(widest_stripe), protection);
   }
 }
 
