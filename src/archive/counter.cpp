@@ -4,6 +4,7 @@
 
 #include "archive/log_format.hpp"
 #include "archive/names.hpp"
+#include "base/lived_time.hpp"
 #include "base/serial.hpp"
 #include "base/text.hpp"
 
@@ -49,7 +50,7 @@ std::optional<Counter> latest_counter(Archive& archive, const Patience& patience
 bool write_counter(Archive& archive, const ArchiveConfig& place, Counter counter, const Patience& patience) {
   counter.url = place.url;
   counter.endpoint = place.endpoint;
-  counter.written = std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch());
+  counter.written = date_now();
   return archive.replace(counter_name(counter.incarnation),
                          encode_log_entry(0, {counter.incarnation, serial::encode(counter)}), patience);
 }

@@ -6,7 +6,6 @@
 #include "archive/names.hpp"
 #include "archive/reserve.hpp"
 #include "archive/verdicts.hpp"
-#include "base/threads.hpp"
 
 namespace cairn::archive {
 namespace {
@@ -41,26 +40,22 @@ bool check_claims(Archive& archive, Incarnation own, const Patience& patience) {
   return !claims.open || refuse_claims(archive, own, claims.highest, patience);
 }
 
-Takeover::Takeover(Archive& archive, Incarnation next, const Patience& patience)
-    : archive_(archive), next_(next), holder_(highest_incarnation(archive, patience)) {
+Takeover::Takeover(Archive& archive, Incarnation next, const Patience& patience, Timer timer)
+    : archive_(archive),
+      next_(next),
+      timer_(std::move(timer)),
+      holder_(highest_incarnation(archive, patience)) {
   // One that wins from now on meets this claim at its first look, before it has acknowledged anything.
   for (Incarnation number = next_ - 1; number > std::max<Incarnation>(holder_, 1); --number) {
     if (has_won(archive_, number, patience)) holder_ = number;
   }
-  // The least of a few, since any may have been tried again.
-  Millis round_trip = Millis::max();
-  for (int sample = 0; sample < 3 && (sample == 0 || must_wait()); ++sample) {
-    const Instant begun = Clock::now();
-    counter_ = read_counter(archive_, holder_, patience);
-    round_trip = std::min(round_trip, std::chrono::floor<Millis>(Clock::now() - begun));
-  }
-  holder_delay_ = requests_to_refuse * round_trip;
+  counter_ = read_counter(archive_, holder_, patience);
 }
 
 void Takeover::refuse(const Patience& patience) const {
   // The holder raises its counter just after it has made a claim void.
-  for (const Instant end = after(counter_period);
-       Clock::now() < end && sleep_for(check_period, patience.stop);) {
+  for (const Instant end = timer_.now() + counter_period;
+       timer_.now() < end && timer_.sleep(check_period, patience.stop);) {
     const std::optional<Counter> latest = latest_counter(archive_, patience);
     if (latest && latest != counter_ && latest->incarnation >= holder_)
       fail(Errc::refused, "{} is serving from this archive, so nothing was replaced", describe(*latest));
@@ -70,11 +65,24 @@ void Takeover::refuse(const Patience& patience) const {
        "was replaced");
 }
 
-void Takeover::check(const Patience& patience) const {
-  if (holder_ > next_ || is_void(archive_, next_, patience)) refuse(patience);
+void Takeover::wait(Millis least, const Patience& patience) const {
+  // The least so far, since any request may have been tried again.
+  Instant::duration round_trip = usual_patience;
+  Instant answered;
+  for (std::optional<Instant> since;;) {
+    const Instant asked = timer_.now();
+    if (holder_ > next_ || is_void(archive_, next_, patience)) refuse(patience);
+    const Instant before = std::exchange(answered, timer_.now());
+    // A holder cannot object in an outage, and a site's serves through it. A pause may have hidden one.
+    if (!since || answered - before > counter_period + 2 * round_trip) since = answered;
+    round_trip = std::min(round_trip, answered - asked);
+    if (answered >= *since + least + requests_to_refuse * round_trip) return;
+    timer_.sleep(check_period, patience.stop);
+    check_stop(patience.stop);
+  }
 }
 
-void Takeover::win(const Patience& patience) {
+void Takeover::win(const Patience& patience) const {
   bool won = false;
   write_with_reserve(archive_, patience, [&] {
     // So of two successors, either the earlier cannot win, or the later sees that it has.
@@ -87,18 +95,12 @@ void Takeover::win(const Patience& patience) {
 }
 
 std::optional<Counter> take_over(Archive& archive, Incarnation next, const Patience& patience,
-                                 const std::function<void(const std::optional<Counter>&)>& judge) {
-  Instant end = after(takeover_wait);
+                                 const Judge& judge, const Timer& timer) {
   auto last = attempt([&] {
-    Takeover takeover(archive, next, patience);
-    end += takeover.holder_delay();
-    while (takeover.must_wait() && Clock::now() < end) {
-      takeover.check(patience);
-      sleep_for(std::min(check_period, until(end)), patience.stop);
-      check_stop(patience.stop);
-    }
+    const Takeover takeover(archive, next, patience, timer);
+    if (takeover.must_wait()) takeover.wait(takeover_wait, patience);
     std::optional<Counter> counter = latest_counter(archive, patience);
-    if (judge) takeover.check(patience), judge(counter);
+    if (judge) judge(counter);
     takeover.win(patience);
     return counter;
   });

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "archive/counter.hpp"
+#include "base/threads.hpp"
 
 namespace cairn::archive {
 
@@ -21,34 +22,41 @@ bool refuse_claims(Archive& archive, Incarnation own, Incarnation highest, const
 /// Both, for a holder whose catalog does not serve yet.
 bool check_claims(Archive& archive, Incarnation own, const Patience& patience);
 
+/// A test gives its own.
+struct Timer {
+  std::function<Instant()> now = Clock::now;
+  std::function<bool(Millis, const std::stop_token&)> sleep = sleep_for;
+};
+
 /// The successor's side. Of two that overlap, at most one wins.
 class Takeover {
  public:
   /// The caller has reserved `next`.
-  Takeover(Archive& archive, Incarnation next, const Patience& patience);
+  Takeover(Archive& archive, Incarnation next, const Patience& patience, Timer timer = {});
 
-  /// Whether a holder may have a lease, and the caller must let takeover_wait pass before it calls `win`.
+  /// Whether a holder may have a lease, so that the caller must `wait` before it may `win`.
   bool must_wait() const { return holder_ != 0 && !(counter_ && counter_->released); }
-  /// To wait for this too is not needed for safety, but lets a live holder object through a slow archive.
-  Millis holder_delay() const { return holder_delay_; }
-  /// Throws Refused, with the holder's name, if the claim is void.
-  void check(const Patience& patience) const;
-  /// The same, unless the verdict is now "won".
-  void win(const Patience& patience);
+  /// Returns when the archive has answered throughout `least`, and for the requests that a live holder needs
+  /// to object. Throws Refused, with the holder's name, once the claim is void.
+  void wait(Millis least, const Patience& patience) const;
+  /// Throws likewise, unless the verdict is now "won".
+  void win(const Patience& patience) const;
 
  private:
   [[noreturn]] void refuse(const Patience& patience) const;
 
   Archive& archive_;
   const Incarnation next_;
+  const Timer timer_;
   Incarnation holder_ = 0;  ///< The last to win or to enter the log, as of the claim.
   std::optional<Counter> counter_;
-  Millis holder_delay_{0};
 };
+
+using Judge = std::function<void(const std::optional<Counter>&)>;
 
 /// All of that, for one who has no old catalog to wait for. `judge` sees the last holder's counter once that
 /// can acknowledge nothing more, and may throw to leave the archive as it is. Returns that counter.
 std::optional<Counter> take_over(Archive& archive, Incarnation next, const Patience& patience,
-                                 const std::function<void(const std::optional<Counter>&)>& judge = {});
+                                 const Judge& judge = {}, const Timer& timer = {});
 
 }  // namespace cairn::archive

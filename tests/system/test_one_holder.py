@@ -1,10 +1,11 @@
 """Of the clusters on one archive, or on an archive and its copy, only one acknowledges commits."""
 
+import sys
 import time
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, wait_for
+from faults.cluster import BIN, Cluster, wait_for
 from support import KiB, REFUSED, UNAVAILABLE, Start, check, copy_in_use, newest, put, start_put
 
 SMALL = ("--nodes", 4, "--capacity", "256MiB")
@@ -24,10 +25,20 @@ def await_stopped(cluster: Cluster) -> None:
 
 
 @pytest.mark.usual_waits
-def test_a_cluster_that_was_paused_through_a_recovery_acknowledges_nothing(start: Start,
-                                                                           tmp_path: Path) -> None:
+@pytest.mark.parametrize("clocks", ["running", "frozen"])
+def test_a_cluster_that_was_paused_through_a_recovery_acknowledges_nothing(start: Start, tmp_path: Path,
+                                                                           clocks: str) -> None:
     old = with_one_version(start, tmp_path / "archive")
+    frozen_ms = tmp_path / "frozen"
+    frozen_ms.write_bytes(bytes(8))
+    if clocks == "frozen":
+        old.down()
+        for node in NODES:
+            old.start_node(node, "env", f"LD_PRELOAD={BIN.parent}/lib/libfrozen_clocks.so",
+                           f"FROZEN_FILE={frozen_ms}", "ASAN_OPTIONS=verify_asan_link_order=0")
+        old.wait_healthy()
     with old.paused(*NODES):
+        began = time.monotonic()
         new = start(*SMALL, "--archive", tmp_path / "archive")
         new.run("recover", "--yes")
         put(new, "r", 2, 2 * KiB)
@@ -35,6 +46,8 @@ def test_a_cluster_that_was_paused_through_a_recovery_acknowledges_nothing(start
         late = [start_put(old, run, 2, KiB, "--timeout", "20s") for run in ("r", "a", "b")]
         asked = old.spawn("newest", "r", "--timeout", "20s")
         time.sleep(0.3)
+        with frozen_ms.open("r+b") as file:
+            file.write(int(1000 * (time.monotonic() - began)).to_bytes(8, sys.byteorder))
     for command in *late, asked:
         command.finish(UNAVAILABLE)
     await_stopped(old)

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "base/interrupt.hpp"
+#include "base/lived_time.hpp"
 #include "base/units.hpp"
 #include "client/cluster/protocol.hpp"
 #include "client/launch/self.hpp"
@@ -144,7 +145,7 @@ void Home::send(Party& party) {
     party.changed |= std::exchange(writing->queued, queued) != queued;
   }
   if (std::exchange(party.changed, false)) ++party.report.serial;
-  commit::ReportNotice notice{party.report, session_.links.map()->stamp};
+  commit::ReportNotice notice{party.report, session_.links.map()->stamp, date_now()};
   if (party.standing.home_has_keys) notice.spare_keys();
   home_.channel->notify(net::pack(notice));
   party.sent = Clock::now();

@@ -53,7 +53,7 @@ bool Tenancy::advance(Moment now, bool doubted, ReplyGate& outbox) {
     if (!doubted && !halted && standing_ != Standing::behind) raise_if_due(outbox);
   }
   outbox.add(ledger_.take_changes());
-  const bool holds = !superseded_ && now_.lived < lease_end_;
+  const bool holds = !superseded_ && now_.lived < std::max(lease_end_, outage_end_);
   quiet_ |= halted && holds && !outbox.writing();
   return holds || quiet_;
 }
@@ -70,14 +70,14 @@ void Tenancy::look_if_due() {
   ++silent_looks_;
 }
 
-// A successor that claims the archive once it is back waits for longer than such a lease lasts.
+// A successor begins its wait again after an outage, and so outlasts such a lease.
 void Tenancy::ride_out_outage(bool doubted) {
   bool unraised = now_.awake > raised_ + holder_lease;
   // The archive has shown a claim, so it is only slow.
   if (runs(Kind::refuse_claims) && failed_refusals_ < most_failed_refusals) unanswered_.clear();
   for (; !unanswered_.empty() && now_.awake >= unanswered_.front().awake + outage_after;
        unanswered_.pop_front()) {
-    lease_end_ = std::max(lease_end_, unanswered_.front().lived + holder_lease);
+    outage_end_ = unanswered_.front().lived + holder_lease;
     unraised = true;
   }
   if (doubted) raised_ = now_.awake;
@@ -150,7 +150,7 @@ void Tenancy::saw(const Running& look, const ErrandResult& result) {
   // Those that began after it may only be slower.
   silent_looks_ = unanswered_.size();
   round_trip_ = now_.awake - look.begun.awake;
-  if (claims.open) return;
+  if (claims.open) return void(outage_end_ = 0ms);
 
   failed_refusals_ = 0;
   lease_end_ = std::max(lease_end_, look.begun.lived + holder_lease);

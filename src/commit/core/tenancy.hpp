@@ -97,6 +97,7 @@ class Tenancy {
   std::string trouble_;
 
   Millis lease_end_{0};
+  Millis outage_end_{0};  ///< Of the lease that an outage has given, unless a claim has shown since.
   std::optional<Moment> last_look_;
   std::deque<Moment> unanswered_;  ///< The looks since the last that the archive has answered, of late.
   std::size_t silent_looks_ = 0;   ///< How many those are in all.

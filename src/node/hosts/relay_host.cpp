@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/lived_time.hpp"
 #include "node/index/page_writer.hpp"
 
 namespace cairn::node {
@@ -47,6 +48,7 @@ RelayHost::RelayHost(Resources& node, KeySpool& shelf, TaskRunner& tasks, Outcom
           writers_.try_emplace(peer->id(), peer);
           if (const auto& writing = notice.report.writing)
             most_ranks_ = std::max(most_ranks_, writing->ranks);
+          writers_date_ = std::max(writers_date_, notice.sent);
           relay_.receive(peer->id(), std::move(notice));
         });
       });
@@ -175,7 +177,10 @@ void RelayHost::run(const std::stop_token& stop) {
 }
 
 void RelayHost::carry_out(commit::Relay::Effects effects, const std::string& problem) {
-  if (effects.batch) channel_->notify(net::pack(*effects.batch));
+  if (effects.batch) {
+    effects.batch->sent = std::max(writers_date_, date_now());
+    channel_->notify(net::pack(*effects.batch));
+  }
   for (auto& [peer, notice] : effects.notices) {
     if (!notice.in_touch && notice.problem.empty()) notice.problem = problem;
     notice.has_keys = notice.has_keys && !shelf_.wants_again(notice.party);

@@ -79,6 +79,7 @@ class RelayHost {
 
   mutable std::mutex mutex_;
   std::uint32_t most_ranks_ = 0;  ///< Of the versions whose ranks have reported since the last tick.
+  Millis writers_date_{0};        ///< The latest at which one has sent a report.
   commit::Relay relay_;
   NodeId coordinator_ = 0;
   std::shared_ptr<net::Channel> channel_;

@@ -26,6 +26,7 @@ void TermHost::post(std::function<void()> event) {
 
 void TermHost::receive(commit::Batch batch, std::shared_ptr<net::Peer> peer) {
   post([this, batch = std::move(batch), peer = std::move(peer)]() mutable {
+    lived_.hear(batch.sent);
     Link& link = links_[batch.node];
     if (link.mark.boot != batch.mark.boot || link.mark.session <= batch.mark.session)
       link = {peer, batch.mark};
@@ -45,6 +46,7 @@ void TermHost::disconnected(std::uint64_t peer) {
 
 void TermHost::ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply) {
   post([this, ask = std::move(ask), peer, reply = std::move(reply)]() mutable {
+    lived_.hear(ask.sent);
     if (awake_ - held_ > longest_silent)
       return reply(Status{Errc::unavailable, coordinator_.tenancy().problem()});
     askers_[++last_ticket_] = {peer, std::move(reply)};
@@ -137,8 +139,7 @@ void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_to
     const auto events = std::exchange(events_, {});
     lock.unlock();
     stepped = Clock::now();
-    coordinator_.set_wall_clock(
-        std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch()));
+    coordinator_.set_wall_clock(date_now());
     for (const auto& event : events) event();
     if (const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked); elapsed >= tick_period) {
       ticked += elapsed;

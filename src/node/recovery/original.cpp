@@ -66,8 +66,8 @@ void Original::explain(const std::function<void()>& step) const {
   }
 }
 
-void Original::check(const archive::Patience& patience) {
-  if (takeover_) explain([&] { takeover_->check(patience); });
+void Original::wait(Millis least, const archive::Patience& patience) const {
+  if (takeover_) explain([&] { takeover_->wait(least, patience); });
 }
 
 void Original::win(const archive::Patience& patience) {

@@ -22,8 +22,7 @@ class Original {
   Original& operator=(const Original&) = delete;
 
   /// As archive::Takeover's.
-  Millis holder_delay() const { return takeover_ ? takeover_->holder_delay() : 0ms; }
-  void check(const archive::Patience& patience);
+  void wait(Millis least, const archive::Patience& patience) const;
   void win(const archive::Patience& patience);
   /// What the user must know of it, if there is one.
   const std::string& report() const { return report_; }

@@ -24,6 +24,7 @@ namespace query = commit::query;
 
 constexpr Millis query_wait = 20s;
 constexpr Millis probe_wait = 500ms;
+constexpr Millis time_to_serve = 3s;
 constexpr Millis founding_wait = 10min;
 // A node that is named as stopped may start, and serve unseen until the number is reserved.
 constexpr Millis names_last = 30s;
@@ -73,6 +74,31 @@ void check_lineage(Resources& node, catalog::Catalog& catalog, const std::stop_t
        why);
 }
 
+bool at_any_time() { return true; }
+
+/// A wait that goes on beside others.
+class Vigil {
+ public:
+  explicit Vigil(std::function<void(const std::stop_token&)> wait)
+      : thread_(start_thread([this, wait = std::move(wait)](const std::stop_token& stop) {
+          result_ = attempt([&] { wait(stop); });
+          ended_ = Clock::now();
+        })) {}
+
+  /// After a refusal, a catalog that has caused it gets the time to begin serving.
+  bool has_ended() const {
+    const Instant ended = ended_;
+    return ended != Instant::max() && (result_.ok() || Clock::now() >= ended + time_to_serve);
+  }
+  /// Throws as the wait did. It must have ended.
+  void conclude() { result_.value(); }
+
+ private:
+  Result<Done> result_ = Done{};
+  std::atomic<Instant> ended_ = Instant::max();
+  std::jthread thread_;
+};
+
 void report_new_catalog(const commit::Health& health, RecoverReport& report) {
   report.rebuilt_catalog = true;
   report.log_gap = health.log.founded_over_gap;
@@ -118,30 +144,35 @@ bool Recoveries::catalog_answers(const std::stop_token& stop) {
 }
 
 // A pause of this node does not count towards the wait.
-bool Recoveries::is_lost(Millis least_wait, const std::stop_token& stop) {
+bool Recoveries::is_lost(const std::function<bool()>& may_end, const std::stop_token& stop) {
   bool checked = false;
-  for (Millis waited = 0ms; waited < std::max(waits_.catalog, least_wait);) {
+  for (Millis waited = 0ms; waited < waits_.catalog || !may_end();) {
     const Instant begun = Clock::now();
     checked = checked || check_format(catalog_, stop);
     sleep_for(20ms, stop);
     if (catalog_answers(stop)) return false;
-    if (waited >= least_wait && (catalog_.status().needs_recovery || !relay_.contact().halted.empty())) break;
+    if (may_end() && (catalog_.status().needs_recovery || !relay_.contact().halted.empty())) break;
     waited += std::min(std::chrono::floor<Millis>(Clock::now() - begun), 6 * probe_wait);
   }
   return true;
 }
 
 bool Recoveries::decide(Incarnation next, const protocol::Recover& request, const std::stop_token& stop) {
-  archive::Takeover takeover(*node_.archive, next, {.stop = stop});
+  const archive::Takeover takeover(*node_.archive, next, {.stop = stop});
   check_log(*node_.archive, stop);
   check_lineage(node_, catalog_, stop);
   std::optional<Original> original;
   if (!request.trial)
     original.emplace(*node_.archive, node_.config.archive, next, archive::Patience{.stop = stop});
-  const Millis delay = std::max(takeover.holder_delay(), original ? original->holder_delay() : 0ms);
-  if (!is_lost(waits_.veto + delay, stop)) return false;
-  takeover.check({.stop = stop});
-  if (original) original->check({.stop = stop});
+  {
+    Vigil own([&](const std::stop_token& end) { takeover.wait(waits_.veto, {.stop = end}); });
+    Vigil other([&](const std::stop_token& end) {
+      if (original) original->wait(waits_.veto, {.stop = end});
+    });
+    // A claim may be void because this cluster's own catalog is back, which is no failure.
+    if (!is_lost([&] { return own.has_ended() && other.has_ended(); }, stop)) return false;
+    own.conclude(), other.conclude();
+  }
   call_roll(node_.links(), request.stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;
   catalog::Records records = first_records(catalog_.adopt(next, request.stopped, stop));
@@ -171,7 +202,7 @@ bool Recoveries::replace_catalog(const protocol::Recover& request, const std::st
       call_roll(node_.links(), named, catalog_stake, stop);
       return catalog_.begin_recovery(named, stop);
     });
-    if (!poll.ok() && !is_lost(0ms, stop)) return false;
+    if (!poll.ok() && !is_lost(at_any_time, stop)) return false;
     // A disk may outlive its catalog and the archive's last entries. Only a later incarnation frees its
     // shards.
     const Incarnation last = std::max(poll.value(), latest_incarnation(node_.links()));
@@ -220,7 +251,7 @@ void Recoveries::try_recovery(const protocol::Recover& request, const std::stop_
   if (!catalog_answers(stop)) {
     if (request.which == protocol::Recover::Try::first) {
       report.rebuilt_catalog = replace_catalog(request, stop);
-    } else if (is_lost(0ms, stop)) {
+    } else if (is_lost(at_any_time, stop)) {
       fail(Errc::aborted, "no catalog serves");
     }
   }

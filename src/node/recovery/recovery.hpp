@@ -22,7 +22,7 @@ class Recoveries {
   protocol::Recovered recover(const protocol::Recover& request, const std::stop_token& stop);
   void try_recovery(const protocol::Recover& request, const std::stop_token& stop);
   bool catalog_answers(const std::stop_token& stop);
-  bool is_lost(Millis least_wait, const std::stop_token& stop);
+  bool is_lost(const std::function<bool()>& may_end, const std::stop_token& stop);
   bool replace_catalog(const protocol::Recover& request, const std::stop_token& stop);
   bool decide(Incarnation next, const protocol::Recover& request, const std::stop_token& stop);
 

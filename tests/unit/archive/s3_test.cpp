@@ -350,6 +350,34 @@ TEST_F(S3, AMissingBucketOrAWrongKeyIsRefused) { expect_refusals(service.config)
 
 TEST(RealS3, AMissingBucketOrAWrongKeyIsRefused) { expect_refusals(Minio(false).config); }
 
+TEST(RealS3, ABucketWithVersioningKeepsOneVersionOfWhatIsReplaced) {
+  const Minio minio(false);
+  S3Bucket bucket(minio.config);
+  const auto send = [&](S3Request request) {
+    request.headers[payload_hash_header] = unsigned_payload;
+    Retrier effort(patient);
+    const HttpReply reply = bucket.send(request, effort);
+    EXPECT_EQ(reply.status, 200) << reply.body;
+    return reply.body;
+  };
+  send({.method = "PUT",
+        .query = {{"versioning", ""}},
+        .body = content_of(
+            one_part("<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"))});
+  const auto versions = [&] {
+    const std::string listing = send({.method = "GET", .query = {{"versions", ""}}});
+    std::size_t count = 0;
+    for (std::size_t at = 0; (at = listing.find("<VersionId>", at + 1)) != std::string::npos;) ++count;
+    return count;
+  };
+  const auto archive = open(minio.config);
+  for (const char* bytes : {"1", "2", "3"}) EXPECT_TRUE(archive->replace("a", bytes, patient));
+  EXPECT_EQ(archive->get("a", patient), "3");
+  EXPECT_EQ(versions(), 1);
+  archive->put("a", one_part("4"), patient);
+  EXPECT_EQ(versions(), 2);
+}
+
 TEST(RealS3, TakesAStreamInOnePass) {
   const Minio minio(false);
   const auto archive = open(minio.config);

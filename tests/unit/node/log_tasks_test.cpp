@@ -9,79 +9,13 @@
 #include "archive/verdicts.hpp"
 #include "client/cluster/record_copies.hpp"
 #include "unit/commit/samples.hpp"
+#include "unit/node/memory_archive.hpp"
 
 namespace cairn::node {
 namespace {
 
 using archive::log_name;
 using archive::Patience;
-
-/// Objects in memory. Safe on many threads.
-class MemoryArchive final : public archive::Archive {
- public:
-  void put_stream(const std::string& name, const archive::Content& content, const Patience&) override {
-    if (name == paused_put && !has_paused_.exchange(true)) before_put();
-    const std::lock_guard lock(mutex_);
-    demand_room();
-    ++puts[name];
-    objects_[name].assign(text_of(content.open()()));
-  }
-  std::string create(const std::string& name, const std::string& bytes, const Patience&) override {
-    if (const auto pause = std::exchange(before_create, {})) pause();
-    const std::lock_guard lock(mutex_);
-    demand_room();
-    return objects_.try_emplace(name, bytes).first->second;
-  }
-  std::optional<std::string> get(const std::string& name, const Patience&) override {
-    const std::lock_guard lock(mutex_);
-    if (unreadable.contains(name) && objects_.contains(name)) fail(Errc::unavailable, "a bad sector");
-    return objects_.contains(name) ? std::optional(objects_.at(name)) : std::nullopt;
-  }
-  bool read_ranges(const std::string&, std::span<const archive::Range>, const Patience&) override {
-    fail(Errc::invalid, "the log is read whole");
-  }
-  std::optional<std::uint64_t> size_of(const std::string& name, const Patience& patience) override {
-    const auto bytes = get(name, patience);
-    return bytes ? std::optional(bytes->size()) : std::nullopt;
-  }
-  std::vector<std::string> list(const std::string& prefix, const Patience&) override {
-    const std::lock_guard lock(mutex_);
-    std::vector<std::string> names;
-    for (const auto& [name, bytes] : objects_) {
-      if (name.starts_with(prefix)) names.push_back(name);
-    }
-    return names;
-  }
-  std::vector<std::string> list_folders(const std::string&, const Patience&) override { return {}; }
-  void remove_all(const std::vector<std::string>& names, const Patience&) override {
-    const std::lock_guard lock(mutex_);
-    for (const std::string& name : names) objects_.erase(name);
-  }
-  void sync(const std::string& folder, const Patience&) override {
-    if (folder == unsynced) fail(Errc::unavailable, "it cannot be synced");
-  }
-
-  /// Another user takes all files that the quota has left.
-  void fill_up() { most_objects_ = objects_.size(); }
-
-  std::set<std::string> unreadable;
-  std::string unsynced;
-  std::map<std::string, int> puts;
-  std::function<void()> before_create;  ///< Is called once.
-  std::string paused_put;
-  std::function<void()> before_put;  ///< Is called before the first put of that name.
-
- private:
-  // An upload to a directory takes two files.
-  void demand_room() const {
-    if (objects_.size() + 2 > most_objects_) fail(Errc::unavailable, "it is full");
-  }
-
-  std::size_t most_objects_ = SIZE_MAX;
-  std::atomic<bool> has_paused_ = false;
-  std::mutex mutex_;
-  std::map<std::string, std::string> objects_;
-};
 
 class Publishing : public testing::Test {
  protected:
