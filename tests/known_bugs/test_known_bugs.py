@@ -23,7 +23,8 @@ CROWDED = re.compile(r"lib\.(large|stress|commit)\b")
 
 def test_each_script_is_listed() -> None:
     assert sorted(REASONS) == sorted(file.name for file in (HERE / "scripts").iterdir() if file.is_file())
-    described = re.findall(r"(?m)^- .*\. `([\w-]+)`$", (CHECKOUT / "README.md").read_text())
+    pages = (CHECKOUT / "README.md").read_text() + (CHECKOUT / "docs/known-issues.md").read_text()
+    described = re.findall(r"(?m)^- .*\. `([\w-]+)`$", pages)
     assert sorted(REASONS) == sorted(described)
 
 
