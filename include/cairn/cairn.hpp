@@ -48,6 +48,8 @@ struct StoreOptions {
   unsigned threads = 1;
   /// Reads straight from an archive, with no cluster: s3://BUCKET/PREFIX, a directory, or a configuration
   /// file that has an [archive]. It shows only persisted versions, and whatever would write throws Refused.
+  /// But if this user's `cairn job` runs on the archive, the Store is one of that job's buffer, and ends with
+  /// it.
   std::string archive;
   /// How hard to compress. `best` codes the variables of a box of floats together, at about 200 MB/s a core,
   /// in frames that make a cell several times dearer to read. `automatic` does so only while the writer would
@@ -57,6 +59,7 @@ struct StoreOptions {
   /// empty, $CAIRN_SPOOL or else client.toml's. It cuts the time lost to about an eighth. There is none by
   /// default, as only a site knows which disk is local and may be worn. See journal/spool.md.
   std::string spool;
+  bool persisted_only = false;  ///< With `archive`: it does not look for a job's buffer.
 };
 
 /// One read of Version::get_blocks. A block that was put with no shape has one dimension.

@@ -50,6 +50,7 @@ struct ClientConfig {
   Tls tls = Tls::on;
   std::string cluster;  ///< If given, only nodes with this ClusterConfig::name may answer.
   SpoolConfig spool;
+  bool local_home = false;  ///< A client first turns to a node on its own host, as in a job's buffer.
 };
 
 struct NodeConfig {

@@ -10,7 +10,7 @@ Catalog::Catalog(const ClusterConfig& config, const AddressBook& book, NodeId se
       ask_archive_(std::move(ask_archive)),
       replica_(self, config.nodes.at(self).folder, router),
       node_check_(std::make_shared<NodeCheck>(book.configured(), config.name)),
-      proposer_(self, config.replace_after) {}
+      proposer_(self, config.replace_after, {}, config.job ? config.job->incarnation : 1) {}
 
 template <class Event>
 void Catalog::feed(const Event& event) {

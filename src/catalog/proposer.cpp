@@ -199,13 +199,14 @@ void Proposer::choose_first_state() {
   const Nodes seats = first_nodes();
   if (blank && self() == *seats.begin() && archive_ && archive_->unused &&
       std::ranges::includes(answering, seats))
-    first_ = first_head(1, seats);
+    first_ = first_head(founds_, seats);
 }
 
 // The first catalog's first state is the oldest that a disk can have, so any node may pass it on at any time.
 bool Proposer::spread_first_state() {
   const Head& first = election_->answers().at(self()).state.head;
-  if (first.stamp != Stamp{{1}} || count_votes(first, election_->answers()) == Votes::outdated) return false;
+  if (first.stamp != Stamp{{founds_}} || count_votes(first, election_->answers()) == Votes::outdated)
+    return false;
   bool offered = false;
   for (const auto& [node, answer] : election_->answers()) {
     if (!first.seats.contains(node) || answer.state.head.incarnation() >= first.incarnation()) continue;
@@ -219,7 +220,7 @@ bool Proposer::spread_first_state() {
 bool Proposer::awaits_founder(const Head& head) {
   const Replies& answers = election_->answers();
   const auto answered = [&](NodeId node) { return answers.contains(node); };
-  if (head.stamp != Stamp{{1}} || count_votes(head, answers) < Votes::cold ||
+  if (head.stamp != Stamp{{founds_}} || count_votes(head, answers) < Votes::cold ||
       std::ranges::all_of(head.seats.current, answered))
     return false;
   diagnosis_ = {"the catalog will be founded when the first five nodes answer"};

@@ -30,8 +30,9 @@ struct CatalogStatus {
 
 class Proposer {
  public:
-  Proposer(NodeId self, Millis replace_after, Sizes sizes = {})
-      : replace_after_(replace_after), sizes_(sizes), calls_(self) {}
+  /// Blank nodes found the incarnation `founds`. Any but the first must have won its verdict.
+  Proposer(NodeId self, Millis replace_after, Sizes sizes = {}, Incarnation founds = 1)
+      : replace_after_(replace_after), sizes_(sizes), founds_(founds), calls_(self) {}
 
   /// Call it every timing::tick, and before anything else.
   void tick(Millis elapsed, std::shared_ptr<const Membership> members);
@@ -90,6 +91,7 @@ class Proposer {
 
   Millis replace_after_;
   Sizes sizes_;
+  Incarnation founds_;
   Calls calls_;
   Millis now_{0};
   std::shared_ptr<const Membership> members_;

@@ -4,12 +4,14 @@
 
 #include <CLI/CLI.hpp>
 #include <csignal>
+#include <set>
 
 #include "base/text.hpp"
 #include "cli/common/command.hpp"
 #include "cli/common/output.hpp"
 #include "cli/common/target.hpp"
 #include "cli/completion.hpp"
+#include "cli/job/between_jobs.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -28,15 +30,17 @@ unknown, 7 refused, 1 anything else.)";
 std::vector<Command> all_commands() {
   std::vector<Command> commands;
   for (const auto describe :
-       {up_command,      down_command,   init_command,       node_command,   add_command,
-        replace_command, retire_command, wait_command,       put_command,    save_command,
-        restore_command, exec_command,   outcome_command,    get_command,    read_command,
-        history_command, mount_command,  export_command,     newest_command, ls_command,
-        persist_command, evict_command,  stage_command,      abort_command,  mark_command,
-        rewind_command,  prune_command,  retain_command,     rm_command,     log_command,
-        verify_command,  watch_command,  recover_command,    status_command, advise_command,
-        du_command,      quota_command,  credential_command, bench_command}) {
+       {up_command,     down_command,    job_command,    init_command,       node_command,
+        add_command,    replace_command, retire_command, wait_command,       put_command,
+        save_command,   restore_command, exec_command,   outcome_command,    get_command,
+        read_command,   history_command, mount_command,  export_command,     newest_command,
+        ls_command,     persist_command, evict_command,  stage_command,      abort_command,
+        mark_command,   rewind_command,  prune_command,  retain_command,     rm_command,
+        log_command,    verify_command,  watch_command,  recover_command,    status_command,
+        advise_command, du_command,      quota_command,  credential_command, bench_command}) {
     Command& command = commands.emplace_back(describe());
+    if (std::set<std::string>{"prune", "retain", "mark", "rewind", "rm", "du"}.contains(command.name))
+      command = job::with_job_archive(command);
     command.parameters.push_back({"--config FILE", "The cluster's configuration [$CAIRN_CONFIG]"});
     if (std::ranges::none_of(command.parameters,
                              [](auto& own) { return own.usage.starts_with("--timeout "); })) {
@@ -165,6 +169,8 @@ int main(int argc, char** argv) {
     parse_and_run(argc, argv);
     finish_out();
     return 0;
+  } catch (const Exit& exit) {
+    return exit.code;
   } catch (...) {
     const cairn::Status failure = cairn::current_failure();
     std::fflush(stdout);

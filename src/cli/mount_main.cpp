@@ -13,7 +13,7 @@ int main(int argc, char** argv) try {
   const cli::Arguments arguments(std::move(values));
   if (!arguments.has("DIR"))
     fail(Errc::invalid, "this program is a part of cairn mount; see cairn mount --help");
-  const Store store = cli::connect(arguments);
+  const Store store = cli::connect_past_jobs(arguments);
   store.runs();  // A wrong archive or credential ends the command, rather than each read.
   mount::serve(mount::top_of(store), std::filesystem::canonical(*arguments.text("DIR")), cli::tell);
   return 0;

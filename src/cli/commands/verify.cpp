@@ -58,7 +58,7 @@ Findings verify_one(const Target& target) {
 }
 
 void verify_all(const Arguments& arguments) {
-  const Store store = connect(arguments);
+  const Store store = connect_past_jobs(arguments);
   Json all = Json::array();
   std::size_t unchecked = 0;
   Errc obstacle = Errc::unavailable;

@@ -75,7 +75,7 @@ void watch(const Arguments& arguments) {
   if (start && arguments.has("--all")) fail(Errc::invalid, "give --after or --all, not both");
   const auto count = arguments.number("--count");
   const Millis limit = arguments.timeout().value_or(Millis::max());
-  const Run run = connect(arguments).run(*arguments.text("RUN"));
+  const Run run = connect_past_jobs(arguments).run(*arguments.text("RUN"));
   // A pipe's reader takes the whole line for the ID.
   const bool fully = arguments.has("--steps") || arguments.has("--json") || ::isatty(STDOUT_FILENO) != 0;
   const std::string word = start.value_or("newest");

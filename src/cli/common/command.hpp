@@ -1,6 +1,7 @@
 // How a command describes itself and reads its arguments. Only main.cpp knows the parser.
 #pragma once
 
+#include <functional>
 #include <map>
 #include <optional>
 #include <string>
@@ -15,6 +16,13 @@ namespace cairn::cli {
 class Arguments {
  public:
   explicit Arguments(std::map<std::string, std::vector<std::string>> values) : values_(std::move(values)) {}
+
+  /// The same, but for that parameter.
+  Arguments with(const std::string& name, std::vector<std::string> values) const {
+    Arguments changed = *this;
+    changed.values_[name] = std::move(values);
+    return changed;
+  }
 
   bool declares(const std::string& name) const { return values_.contains(name); }
   bool has(const std::string& name) const { return !all(name).empty(); }
@@ -60,13 +68,19 @@ struct Command {
   std::vector<Parameter> parameters;
   std::vector<std::string> examples;
   /// Returning is success. A cairn::Error sets the exit code.
-  void (*run)(const Arguments&);
+  std::function<void(const Arguments&)> run;
+};
+
+/// A command throws it to end with another program's exit code, and no message.
+struct Exit {
+  int code = 0;
 };
 
 int exit_code(Errc code);
 
 Command up_command();
 Command down_command();
+Command job_command();
 Command init_command();
 Command node_command();
 Command add_command();

@@ -31,24 +31,9 @@ std::string_view in_any_start(std::string_view batch_job) {
   return commit::without_script(batch_job);
 }
 
-/// What one of Slurm's commands prints, without the filters that the user has set.
-std::string ask_slurm(const std::string& command) {
-  const std::string line =
-      R"(exec 2>&1; unset $(env | sed -n 's/^\(SQUEUE_[A-Z_0-9]*\)=.*/\1/p'); timeout 10 )" + command;
-  FILE* pipe = ::popen(line.c_str(), "re");
-  if (pipe == nullptr) fail_errno("cannot ask Slurm");
-  std::string said;
-  for (int byte = std::fgetc(pipe); byte != EOF; byte = std::fgetc(pipe)) said += static_cast<char>(byte);
-  if (::pclose(pipe) == 0) return said;
-  // Slurm forgets a job some minutes after its end.
-  if (said.find("Invalid job id specified") != std::string::npos) return "";
-  fail(Errc::unavailable, "{} gives no answer{}", command.substr(0, command.find(' ')),
-       said.empty() ? "" : fmt::format(" ({})", printable(said.substr(0, said.find('\n')))));
-}
-
 /// Slurm also lists nothing of another cluster's job, or of one that it hides.
 void check_would_be_listed(const commit::Actor& job, const std::string& cluster) {
-  static const std::string config = ask_slurm("scontrol show config");
+  static const std::string config = ask_scheduler("scontrol show config");
   std::map<std::string, std::string> settings;
   std::istringstream lines(config);
   for (std::string line; std::getline(lines, line);) {
@@ -64,6 +49,20 @@ void check_would_be_listed(const commit::Actor& job, const std::string& cluster)
 
 }  // namespace
 
+std::string ask_scheduler(const std::string& command) {
+  const std::string line =
+      R"(exec 2>&1; unset $(env | sed -n 's/^\(SQUEUE_[A-Z_0-9]*\)=.*/\1/p'); timeout 10 )" + command;
+  FILE* pipe = ::popen(line.c_str(), "re");
+  if (pipe == nullptr) fail_errno("cannot ask the scheduler");
+  std::string said;
+  for (int byte = std::fgetc(pipe); byte != EOF; byte = std::fgetc(pipe)) said += static_cast<char>(byte);
+  if (::pclose(pipe) == 0) return said;
+  // Slurm forgets a job some minutes after its end.
+  if (said.find("Invalid job id specified") != std::string::npos) return "";
+  fail(Errc::unavailable, "{} gives no answer{}", command.substr(0, command.find(' ')),
+       said.empty() ? "" : fmt::format(" ({})", printable(said.substr(0, said.find('\n')))));
+}
+
 bool is_queued(const commit::Actor& job) {
   if (in_any_start(job.batch_job) == in_any_start(client::batch_job())) return false;
   const auto name_of = [](const std::string& batch_job) {
@@ -75,7 +74,8 @@ bool is_queued(const commit::Actor& job) {
   if (name_of(client::batch_job()) == std::pair(id, cluster)) return false;
   const std::set<std::string> ends{"BOOT_FAIL", "CANCELLED",     "COMPLETED", "DEADLINE", "FAILED",
                                    "NODE_FAIL", "OUT_OF_MEMORY", "PREEMPTED", "TIMEOUT"};
-  std::istringstream lines(ask_slurm("squeue --noheader --all --states=all --format='%T %u' --jobs=" + id));
+  std::istringstream lines(
+      ask_scheduler("squeue --noheader --all --states=all --format='%T %u' --jobs=" + id));
   for (std::string line; std::getline(lines, line);) {
     if (line.starts_with("squeue: ") || ends.contains(line.substr(0, line.find(' ')))) continue;
     // IDs come again, but a container may also give its user another name.

@@ -26,11 +26,10 @@ std::uint32_t end_of_ports() {
 }
 
 /// A socket that is bound to the port, or none if another is.
-Descriptor hold(std::uint32_t port) {
+Descriptor hold(in_addr_t host, std::uint32_t port) {
   Descriptor probe(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   if (!probe) fail_errno("socket");
-  const sockaddr_in address{
-      .sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  const sockaddr_in address{.sin_family = AF_INET, .sin_port = htons(port), .sin_addr = {htonl(host)}};
   if (bind(probe.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
     if (errno != EADDRINUSE) fail_errno("cannot listen on loopback");
     return {};
@@ -67,7 +66,7 @@ std::uint16_t Ports::claim(std::uint32_t count) {
       next = lowest_port;
       row.clear();
     }
-    if (!row.emplace_back(hold(next++))) row.clear();
+    if (!row.emplace_back(hold(everywhere_ ? INADDR_ANY : INADDR_LOOPBACK, next++))) row.clear();
   }
   std::ranges::move(row, std::back_inserter(held_));
   if (cursor) write_at(cursor, stored, 0);

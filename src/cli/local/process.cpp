@@ -72,20 +72,6 @@ std::vector<pid_t> members_of(pid_t group) {
   return members;
 }
 
-template <class Condition>
-bool wait_until(Instant deadline, Condition holds) {
-  for (; !holds(); std::this_thread::sleep_for(10ms)) {
-    if (Clock::now() >= deadline) return false;
-  }
-  return true;
-}
-
-std::vector<char*> pointers_to(std::vector<std::string>& words) {
-  std::vector<char*> pointers(words.size() + 1);
-  std::ranges::transform(words, pointers.begin(), [](std::string& word) { return word.data(); });
-  return pointers;
-}
-
 void inherit_other_variables(std::vector<std::string>& variables) {
   const auto name_of = [](std::string_view variable) {
     return std::string(variable.substr(0, variable.find('=')));
@@ -123,18 +109,6 @@ pid_t spawn_detached(std::vector<std::string> words, std::vector<std::string> va
   posix_spawn_file_actions_destroy(&files);
   if (error != 0) fail(Errc::io, "cannot start {}: {}", words[0], std::strerror(error));
   return child;
-}
-
-/// The last lines that were written from `start` on.
-std::string tail_of(const fs::path& log, std::uintmax_t start) {
-  constexpr std::uintmax_t most_bytes = 2000;
-  const std::uintmax_t size = fs::file_size(log);
-  const std::uintmax_t from = std::max(start, size - std::min(size, most_bytes));
-  std::string text(most_bytes, '\0');
-  text.resize(read_at(open_file(log, O_RDONLY), std::as_writable_bytes(std::span(text)), from));
-  if (from > start) text.erase(0, text.find('\n') + 1);
-  if (text.ends_with('\n')) text.pop_back();
-  return text;
 }
 
 }  // namespace

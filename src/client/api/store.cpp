@@ -5,6 +5,7 @@
 #include "base/units.hpp"
 #include "client/api/run_handle.hpp"
 #include "client/cluster/recover.hpp"
+#include "client/cluster/running_job.hpp"
 #include "client/cluster/status.hpp"
 #include "commit/protocol/validate.hpp"
 
@@ -41,7 +42,12 @@ void choose_cpus() {
 }
 
 ClientConfig find_config(const StoreOptions& options) {
-  if (!options.archive.empty()) return {.archive = find_archive(options.archive)};
+  if (!options.archive.empty()) {
+    const ArchiveConfig archive = find_archive(options.archive);
+    const auto job =
+        options.persisted_only ? std::nullopt : client::find_running_job(archive, options.timeout);
+    return job ? load_client_config(*job) : ClientConfig{.archive = archive};
+  }
   const char* variable = std::getenv("CAIRN_CONFIG");
   const std::string file = options.config.empty() && variable != nullptr ? variable : options.config;
   if (file.empty())

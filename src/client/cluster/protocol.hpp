@@ -199,6 +199,12 @@ struct Recover {
   bool trial = false;        ///< If the archive is a copy, its original is left alone.
 };
 
+/// Has the node write the records of a closed catalog to the archive, for the next job.
+struct LeaveHandover {
+  static constexpr std::uint16_t type = 60;
+  using Reply = Done;
+};
+
 /// Asks which of these the node holds. They are all of one transaction.
 struct FindShards {
   static constexpr std::uint16_t type = 21;

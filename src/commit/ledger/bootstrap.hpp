@@ -74,6 +74,8 @@ struct Remains {
   std::map<TxnId, std::string> nameless_lenders;  ///< See ClusterRecord.
   LogPayload bulletin;  ///< The latest of theirs, unless the adopted records are a later catalog's.
 
+  bool of_job = false;  ///< The last catalog confirmed no pin or rule before the archive had it.
+
   Settled settled() const;
   /// Whether the log has that lasting key, and has lost no later change to it.
   bool vouches_for(const std::string& key) const;

@@ -142,6 +142,12 @@ void SweepPlan::start_more() {
   }
 }
 
+bool SweepPlan::busy() const {
+  return running_.empty()
+             ? !state_.ledger.unswept().empty()
+             : std::ranges::any_of(running_, [](const auto& one) { return !one.second.failing_since; });
+}
+
 void SweepPlan::advance() {
   start_more();
   const bool others_wait = running_.size() == most_tried && state_.ledger.unswept().size() > most_tried;

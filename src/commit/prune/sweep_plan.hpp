@@ -31,6 +31,8 @@ class SweepPlan {
   explicit SweepPlan(CoordinatorState& state) : state_(state) {}
 
   void advance();
+  /// Whether it is freeing bytes, and not only failing to.
+  bool busy() const;
   void describe(Health& health) const;
 
  private:

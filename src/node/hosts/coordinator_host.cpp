@@ -198,6 +198,7 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
       .replace_after = node_.config.replace_after,
       .seed = random_u64(),
       .versions_ahead = node_.config.versions_ahead,
+      .of_job = node_.config.job.has_value(),
       .short_of_cores = active_nodes(members).size() >= nodes_per_busy_core * usable_cores(),
       .holder = holder_of(node_.config, claim, ledger.cluster().founding)};
   const auto held = std::make_shared<TermHost>(settings, std::move(ledger), node_.links(), metrics_);

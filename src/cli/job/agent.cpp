@@ -1,0 +1,159 @@
+#include "cli/job/agent.hpp"
+
+#include <netdb.h>
+
+#include <cstring>
+#include <semaphore>
+
+#include "base/own_addresses.hpp"
+#include "base/text.hpp"
+#include "cli/common/spawn.hpp"
+#include "cli/job/allocation.hpp"
+#include "cli/job/child.hpp"
+#include "cli/job/protocol.hpp"
+#include "cli/job/scratch.hpp"
+#include "cli/local/folder.hpp"
+#include "cli/local/ports.hpp"
+#include "client/launch/self.hpp"
+#include "net/rpc.hpp"
+
+namespace cairn::cli::job {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The job's host may only be cut off, and the nodes may have the only copy of a version.
+constexpr Millis longest_orphaned = 10min;
+
+std::set<std::string> addresses_of(const std::string& name) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (getaddrinfo(name.c_str(), nullptr, &hints, &found) != 0) return {};
+  const std::unique_ptr<addrinfo, void (*)(addrinfo*)> owner(found, freeaddrinfo);
+  std::set<std::string> addresses;
+  for (const addrinfo* one = found; one != nullptr; one = one->ai_next) {
+    std::array<char, NI_MAXHOST> text{};
+    getnameinfo(one->ai_addr, one->ai_addrlen, text.data(), text.size(), nullptr, 0, NI_NUMERICHOST);
+    addresses.insert(text.data());
+  }
+  return addresses;
+}
+
+/// Whether the job's process is gone, as its host says, or another has its port.
+bool proves_death(const Status& failure) {
+  return failure.code == Errc::refused ||
+         failure.message.find(std::strerror(ECONNREFUSED)) != std::string::npos;
+}
+
+class Agent {
+ public:
+  Agent(const fs::path& shared, std::uint32_t launch)
+      : shared_(shared),
+        invitation_(serial::decode<Invitation>(read_file(shared / invitation_file))),
+        state_{random_u64(), launch, {.name = listed_name()}},
+        network_(invitation_.secret, 1, invitation_.tls),
+        leader_(network_.connect(invitation_.leader,
+                                 {.on_notice = [this](const net::Incoming&) { news_.release(); },
+                                  .on_broken = [this](const Status&) { news_.release(); }})) {
+    if (const auto made = attempt([this] { make_offer(); }); !made.ok())
+      state_.offer.trouble = made.failure().message;
+  }
+  ~Agent() { network_.stop(); }
+
+  void serve() {
+    // On the job's own host its death is always seen, and it may be suspended for any time.
+    const Millis patience =
+        invitation_.leader.host == state_.offer.address.host ? Millis::max() : longest_orphaned;
+    for (Instant end = after(patience); Clock::now() < end; (void)news_.try_acquire_for(beat_period)) {
+      note_ended_nodes();
+      auto orders = report();
+      if (orders.ok() ? orders.value().leave : proves_death(orders.failure())) break;
+      if (!orders.ok()) {
+        std::this_thread::sleep_for(50ms);
+        continue;
+      }
+      end = after(patience);
+      if (!started_) start_nodes(orders.value().nodes);
+    }
+    for (auto& [node, process] : nodes_) process.signal(SIGKILL);
+    nodes_.clear();
+    scratch_.reset();
+    state_.left = true;
+    (void)report();
+  }
+
+ private:
+  Result<Orders> report() { return net::start(*leader_, state_, 2 * beat_period).get(); }
+
+  void make_offer() {
+    Offer& offer = state_.offer;
+    offer.address = {reachable_address(invitation_.interface), ports_.claim(2 * most_nodes_on_host)};
+    scratch_.emplace(invitation_.folder.empty() ? fs::absolute(fs::temp_directory_path())
+                                                : fs::path(invitation_.folder));
+    offer.folder = scratch_->path();
+    offer.free_bytes = scratch_->free_bytes();
+    offer.memory_bytes = memory_bytes();
+    offer.in_memory = scratch_->in_memory();
+  }
+
+  fs::path log_of(NodeId node) const { return scratch_->path() / (local::Folder::node_name(node) + ".log"); }
+
+  void start_nodes(const std::vector<NodeId>& nodes) {
+    started_ = !nodes.empty();
+    for (const NodeId node : nodes) {
+      const auto started = attempt([&] {
+        nodes_.try_emplace(
+            node,
+            Words{own_program(), "node", "--config", shared_ / cluster_file, "--node", std::to_string(node)},
+            Child::Options{.variables = invitation_.variables,
+                           .log = log_of(node),
+                           .deaf = true,
+                           .on_our_death = SIGKILL});
+      });
+      if (!started.ok()) state_.ended[node] = started.failure().message;
+    }
+  }
+
+  void note_ended_nodes() {
+    for (auto& [node, process] : nodes_) {
+      if (state_.ended.contains(node) || !process.exit_code()) continue;
+      auto tail = attempt([&] { return tail_of(log_of(node)); });
+      state_.ended[node] = fmt::format("it ended with code {}. The end of its log:\n{}", *process.exit_code(),
+                                       tail.ok() ? tail.value() : tail.failure().message);
+    }
+  }
+
+  const fs::path shared_;
+  const Invitation invitation_;
+  Beat state_;
+  local::Ports ports_{true};
+  std::optional<Scratch> scratch_;
+  bool started_ = false;
+  std::map<NodeId, Child> nodes_;
+  std::counting_semaphore<> news_{0};
+  net::Network network_;
+  const std::shared_ptr<net::Channel> leader_;
+};
+
+}  // namespace
+
+std::string reachable_address(const std::string& interface) {
+  std::vector<OwnAddress> own = own_addresses();
+  if (!interface.empty())
+    std::erase_if(own, [&](const OwnAddress& one) { return one.interface != interface; });
+  if (own.empty()) fail(Errc::invalid, "this host has no address on an interface {}", quote(interface));
+  if (!interface.empty()) return own.front().host;
+  // Many hosts resolve their own name to a loopback address.
+  const std::set<std::string> named = addresses_of(client::own_host());
+  return std::ranges::min(
+             own, {},
+             [&](const OwnAddress& one) { return std::pair(one.loopback, !named.contains(one.host)); })
+      .host;
+}
+
+void run_agent(const fs::path& shared, std::uint32_t launch) {
+  for (const int number : job_signals) std::signal(number, SIG_IGN);
+  Agent(shared, launch).serve();
+}
+
+}  // namespace cairn::cli::job

@@ -1,0 +1,79 @@
+// The agents on a job's hosts, as `cairn job` sees them.
+#pragma once
+
+#include <deque>
+
+#include "cli/job/allocation.hpp"
+#include "cli/job/child.hpp"
+#include "cli/job/protocol.hpp"
+#include "net/rpc.hpp"
+
+namespace cairn::cli::job {
+
+/// Then a host counts as dead, until it is heard again. No promise depends on it.
+constexpr Millis host_silence = 8s;
+
+/// Use it on one thread, which outlives it.
+class Crew {
+ public:
+  /// It fills in the invitation's secret and leader, and writes it to `shared`.
+  Crew(const Allocation& allocation, std::filesystem::path shared, Invitation invitation);
+  /// Waits for the agents that answer to end their nodes and delete their folders.
+  ~Crew();
+
+  /// Launches the agents, and returns the offers of those that answer, in the hosts' order. It says which
+  /// hosts are left out. Throws Unavailable if all are, and what `check` does.
+  std::vector<Offer> gather(Millis timeout, const std::function<void()>& check);
+  /// For each of those offers, the nodes that its host is to run.
+  void start(const std::vector<std::vector<NodeId>>& nodes);
+
+  struct Roll {
+    HostList live;
+    HostList dead;
+    Instant all_heard;                    ///< Since then, every live host has been.
+    std::map<NodeId, std::string> ended;  ///< The nodes that have, and why.
+    std::set<NodeId> gone;                ///< Those, and the dead hosts'.
+  };
+  Roll roll();
+  /// Has every agent report at once.
+  void nudge();
+
+ private:
+  struct Member {
+    Beat state;
+    Orders orders;
+    std::shared_ptr<net::Peer> peer;
+    Instant heard;
+    bool closed = false;
+    bool dead = false;
+  };
+  struct Launch {
+    HostList hosts;
+    std::optional<Child> process;
+    std::vector<std::uint64_t> agents;  ///< That have answered.
+    bool given_up = false;
+  };
+
+  void hear(const std::shared_ptr<net::Peer>& peer, const net::Incoming& in, const net::Respond& respond);
+  void launch(const HostList& hosts);
+  void launch_in_parts(const HostList& hosts, std::size_t parts);
+  void give_up(Launch& failed, bool try_again);
+  void order(Member& member, Orders orders);
+  bool is_dead(const Member& member) const;
+  std::filesystem::path log() const { return shared_ / "launcher.log"; }
+
+  const Allocation& allocation_;
+  const std::filesystem::path shared_;
+  std::mutex mutex_;
+  std::deque<Launch> launches_;
+  std::map<std::uint64_t, Member> members_;        ///< By agent.
+  std::map<std::uint64_t, std::uint64_t> agents_;  ///< By connection.
+  std::vector<std::uint64_t> chosen_;              ///< The agents of the offers.
+  Instant last_news_ = Instant::max();             ///< When an agent last joined, or a launch was repeated.
+  bool ending_ = false;
+  Instant last_roll_ = Clock::now();
+  Instant awake_since_ = last_roll_;
+  std::optional<net::Network> network_;
+};
+
+}  // namespace cairn::cli::job

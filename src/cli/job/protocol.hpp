@@ -1,0 +1,64 @@
+// Between `cairn job` and its agents. An agent is the process that it launches on each host, to run that
+// host's nodes.
+#pragma once
+
+#include <filesystem>
+
+#include "base/config.hpp"
+#include "base/ids.hpp"
+
+namespace cairn::cli::job {
+
+/// The files in the folder that a job's hosts share, and that only its user can open.
+constexpr const char* invitation_file = "invitation";
+constexpr const char* cluster_file = "cluster.toml";
+
+/// A host offers ports for so many nodes, each with its page, in case it is the only one.
+constexpr std::uint32_t most_nodes_on_host = limits::min_nodes;
+
+constexpr Millis beat_period = 1s;
+
+/// In a file, since a launcher's arguments are public, and some launchers pass no variables on.
+struct Invitation {
+  std::string secret;
+  Address leader;
+  Tls tls = Tls::on;
+  std::string folder;                            ///< If empty, each host's temporary folder.
+  std::string interface;                         ///< If empty, that of the host's name.
+  std::map<std::string, std::string> variables;  ///< What the nodes need of the job's environment.
+};
+
+/// What a host has for the buffer.
+struct Offer {
+  std::string name;
+  std::string trouble;  ///< Why it can run no node.
+  Address address;      ///< With the first of its ports.
+  std::string folder;
+  std::uint64_t free_bytes = 0;
+  std::uint64_t memory_bytes = 0;
+  bool in_memory = false;  ///< Its folder is.
+};
+
+struct Orders {
+  std::vector<NodeId> nodes;  ///< That the host is to run. Once given, they do not change.
+  bool leave = false;
+};
+
+/// An agent's whole state.
+struct Beat {
+  static constexpr std::uint16_t type = 1;
+  using Reply = Orders;
+
+  std::uint64_t agent = 0;   ///< Random.
+  std::uint32_t launch = 0;  ///< The one that started it.
+  Offer offer;
+  std::map<NodeId, std::string> ended;  ///< Its nodes that have, and why.
+  bool left = false;                    ///< Its nodes and its folder are gone.
+};
+
+/// Tells an agent that it has new orders.
+struct Nudge {
+  static constexpr std::uint16_t type = 2;
+};
+
+}  // namespace cairn::cli::job
