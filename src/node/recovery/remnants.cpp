@@ -7,8 +7,6 @@
 namespace cairn::node {
 namespace {
 
-// It survives as many failures as a segment with parity.
-constexpr std::size_t remnant_copies = 1 + limits::parity_shards;
 constexpr client::Wait remnant_wait{.timeout = 60s};
 
 /// Empty if it has just proved to be damaged.
@@ -55,8 +53,10 @@ bool Remnants::has(const format::FrameRef& frames, const client::Survey::Finding
 
 std::size_t Remnants::keep(const format::SegmentRef& segment) {
   const std::vector<NodeId> holders = holders_of_copy(node_, segment.id);
+  // It survives as many failures as the segment did.
+  const std::size_t wanted = 1 + segment.placement.protection().parity;
   std::size_t copies = holders.size();
-  if (copies >= remnant_copies) return copies;
+  if (copies >= wanted) return copies;
   const Known& known = known_.at(segment);
   const Buffer bytes = gather(segment, known.held);
   if (format::gaps_in(bytes) != known.gaps)
@@ -64,7 +64,7 @@ std::size_t Remnants::keep(const format::SegmentRef& segment) {
   const Buffer header = Buffer::allocate(format::shard_header_bytes);
   format::write_shard_header({segment.id, format::staged_copy}, bytes, header.span());
   client::Links& links = node_.links();
-  for (std::uint32_t skip = 0; skip < links.size() && copies < remnant_copies; ++skip) {
+  for (std::uint32_t skip = 0; skip < links.size() && copies < wanted; ++skip) {
     const NodeId other = client::owner_of(links, segment.id, skip);
     if (!links.usable(other) || std::ranges::count(holders, other) > 0) continue;
     const protocol::PutShard request{.repairs = true};
