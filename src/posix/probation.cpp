@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
+#include <numeric>
+
 #include "base/text.hpp"
 #include "posix/job.hpp"
 
@@ -40,6 +43,14 @@ void Probation::fail_halved(const std::string& step) const {
        step, job_.committed.doubt(version));
 }
 
+// Names that differ in one letter, as chkA and chkB do, take turns.
+bool Probation::is_known(const std::string& kind) const {
+  return std::ranges::any_of(kinds_, [&](const std::string& known) {
+    return known.size() == kind.size() && std::inner_product(known.begin(), known.end(), kind.begin(), 0,
+                                                             std::plus(), std::not_equal_to()) <= 1;
+  });
+}
+
 bool Probation::resumes() {
   if (stage_ != Stage::after_commit || was_prompt_) return false;
   const bool follows = job_.barriers <= job_.committed_at.barriers + 1;
@@ -71,7 +82,7 @@ void Probation::note_opening(const std::string& name, int flags) {
                "closed last"
              : "correct --end, or put first a --match for a file that each checkpoint has once");
   }
-  if (resumes() && !kinds_.contains(kind)) {
+  if (resumes() && !is_known(kind)) {
     stray_ = name;
     if (*was_prompt_ && !digits_of(name).empty() && digits_of(name) == digits_of(sign_))
       fail_halved(quote(name) + " comes");
@@ -93,7 +104,7 @@ void Probation::note_sign(const std::string& name) {
   // Under any other --end, each of a checkpoint's files may give a sign.
   const bool has_one_name = name == job_.settings.end_pattern;
   const bool has_files = job_.signs.opened > 0 || job_.settings.end == End::rename;
-  if (*was_prompt_ && has_files && !has_one_name && !kinds_.contains(kind_of(name)))
+  if (*was_prompt_ && has_files && !has_one_name && !is_known(kind_of(name)))
     fail_halved(quote(name) + " comes");
   stray_.clear();
 }
@@ -106,6 +117,8 @@ void Probation::note_renaming(const std::string& from, const std::string& to) {
 
 void Probation::note_deletion(const std::string& name, bool is_empty_and_saved) {
   if (name == stray_) stray_.clear();
+  // It was only a probe of the folder.
+  if (!has_computed(true) && closed_.erase(name) > 0) closed_.erase(kind_of(name));
   // A program that makes room deletes the marker of a whole checkpoint first. Any other is a lock.
   if (is_empty_and_saved && !job_.names.is_end(name) && resumes() && *was_prompt_)
     fail_halved(quote(name) + " is deleted");

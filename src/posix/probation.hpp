@@ -50,6 +50,7 @@ class Probation {
 
   /// Whether this is the rank's first step since the commit, and at most one barrier has come between.
   bool resumes();
+  bool is_known(const std::string& kind) const;
   bool has_computed(bool rewrites) const;
   [[noreturn]] void fail_halved(const std::string& step) const;
 

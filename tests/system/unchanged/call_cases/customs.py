@@ -206,9 +206,10 @@ def hears_no_bulk() -> None:
 def probes_long_before() -> None:
     Path(f"chk.probe{WORLD.rank}").write_text("a")
     os.remove(f"chk.probe{WORLD.rank}")
-    WORLD.Barrier()
+    for _ in range(12):
+        WORLD.Barrier()
     compute("probed")
-    save()
+    save("chk.probe0")
 
 
 @case
