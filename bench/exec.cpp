@@ -94,8 +94,8 @@ void time_checkpoints(const std::string& mode, const std::string& prefix, int ra
     if (mode == "stream") write_stream(name + "." + std::to_string(rank), fields);
     if (mode == "blocks" || mode == "view") write_shared(name, rank, mode == "view", fields);
     MPI_Barrier(MPI_COMM_WORLD);
-    // The first also pays for connections and memory.
-    if (rank == 0 && step > 1) std::printf("%.3f\n", MPI_Wtime() - start);
+    // The first also pays for connections and memory, and under cairn exec for a copy on disk.
+    if (rank == 0) std::printf("%.3f%s\n", MPI_Wtime() - start, step == 1 ? " first" : "");
   }
 }
 

@@ -32,7 +32,10 @@ modes=(blocks view stream)
 checkpoint_bytes=$((256 << 20))
 
 # measure CASE COMMAND... adds what a job prints to that case's figures.
-measure() { (cd job && launch 4 "${@:2}" && rm -f chk*) >>"times/$1"; }
+measure() {
+  (cd job && launch 4 "${@:2}" && rm -f chk*) |
+    awk -v times="times/$1" '$2 == "first" { print $1 >>(times ", first"); next } { print >>times }'
+}
 median() { sort -g "times/$1" | awk '{ all[NR] = $1 } END { print all[int((NR + 1) / 2)] }'; }
 compare() { awk "BEGIN { printf \"%s over %s: %.3f\n\", \"$1\", \"${2##*, }\", $(median "$1") / $(median "$2") }" >>ratios; }
 
@@ -48,11 +51,12 @@ by_library() {
   forget "native-$1" "the library"
 }
 by_exec() {
-  measure "stall in s, $1, exec" cairn exec "$1" --history branch --match 'chk*' --end 'chk*' -- exec_bench "$1" chk
+  measure "stall in s, $1, exec" cairn exec "$1" --history branch --match 'chk*' --end 'chk*' --self-contained -- \
+    exec_bench "$1" chk
   forget "$1" "$1, exec"
 }
 check_files() {
-  (cd job && STEPS=1 launch 4 exec_bench "$1" chk)
+  (cd job && STEPS=1 launch 4 exec_bench "$1" chk >/dev/null)
   cairn restore "$1" newest restored >/dev/null
   cmp <(cat job/chk*) <(cat restored/chk*)
   rm -r job/chk* restored
@@ -113,6 +117,6 @@ esac
 echo "Median (least to most), of how many"
 for file in times/*; do
   sort -g "$file" | awk -v name="${file#times/}" '{ all[NR] = $1 }
-    END { printf "%-34s %.3f (%.3f to %.3f), %d\n", name, all[int((NR + 1) / 2)], all[1], all[NR], NR }'
+    END { printf "%-36s %.3f (%.3f to %.3f), %d\n", name, all[int((NR + 1) / 2)], all[1], all[NR], NR }'
 done
 cat ratios

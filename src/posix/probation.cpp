@@ -35,12 +35,10 @@ bool sets_aside(std::string_view from, std::string_view to) {
 }
 
 void Probation::fail_halved(const std::string& step) const {
-  const VersionId version = *job_.committed.last();
-  job_.stubs.set(Mark::halved, 0);
   fail(Errc::refused,
        "{} after the first commit, and seems to be part of that checkpoint. If so, name its last step with "
        "--end, or give --writers all if ranks take turns. If the next begins so, give --writers any{}",
-       step, job_.committed.doubt(version));
+       step, job_.committed.doubt(*job_.committed.last()));
 }
 
 // Names that differ in one letter, as chkA and chkB do, take turns.
@@ -58,10 +56,18 @@ bool Probation::resumes() {
   return follows;
 }
 
-// A rank may take long to gather a checkpoint's next block, but not to write the same file anew.
-bool Probation::has_computed(bool rewrites) const {
-  const std::uint64_t barriers = job_.barriers - busy_.barriers;
-  return barriers >= 10 || Clock::now() - busy_.time >= (rewrites || barriers > 0 ? straight_after : 60s);
+// A rank may wait long for its turn or its data, so other than for a file that it writes anew, time counts
+// little unless a meeting has shown that all were idle.
+bool Probation::begins_again(const std::string& name, int flags) const {
+  const auto top = matched_part(job_.settings.match.front(), name);
+  const auto closed = top ? closed_.find(kind_of(*top)) : closed_.end();
+  if (closed == closed_.end() || (flags & O_APPEND) != 0) return false;
+  const bool rewrites = written_.contains(name);
+  if (!rewrites && closed->second == *top) return false;
+  const auto idle = Clock::now() - busy_.time;
+  if (rewrites && (flags & O_TRUNC) != 0 && (job_.settings.end == End::close || idle > straight_after))
+    return true;
+  return have_computed_ || idle > (job_.has_one_writer ? Millis(10s) : Millis(10min));
 }
 
 void Probation::note_opening(const std::string& name, int flags) {
@@ -70,14 +76,10 @@ void Probation::note_opening(const std::string& name, int flags) {
   if (stage_ == Stage::before_commit) {
     if (kinds_.empty()) first_kind_ = kind;
     kinds_.insert(kind);
-    const bool by_close = job_.settings.end == End::close;
-    const bool rewrites = closed_.contains(name);
-    if ((flags & O_APPEND) != 0 || !closed_.contains(kind) ||
-        !(has_computed(rewrites) || (by_close && rewrites && (flags & O_TRUNC) != 0)) || has_sign(job_))
-      return;
+    if (!begins_again(name, flags) || has_sign(job_)) return;
     fail(Errc::refused,
          "{} seems to begin a second checkpoint, but the sign that --end names has not come; {}", quote(name),
-         by_close
+         job_.settings.end == End::close
              ? "--end close is for MPI_File_close by all ranks, so give --end the name of the file that is "
                "closed last"
              : "correct --end, or put first a --match for a file that each checkpoint has once");
@@ -93,8 +95,11 @@ void Probation::note_opening(const std::string& name, int flags) {
 
 void Probation::note_close(const std::string& name) {
   busy_ = {.barriers = job_.barriers};
-  if (stage_ == Stage::before_commit && matched_part(job_.settings.match.front(), name))
-    closed_.insert({name, kind_of(name)});
+  have_computed_ = false;
+  if (const auto top = matched_part(job_.settings.match.front(), name); top && awaits_commit()) {
+    closed_[kind_of(*top)] = *top;
+    written_.insert(name);
+  }
 }
 
 void Probation::note_sign(const std::string& name) {
@@ -118,24 +123,25 @@ void Probation::note_renaming(const std::string& from, const std::string& to) {
 void Probation::note_deletion(const std::string& name, bool is_empty_and_saved) {
   if (name == stray_) stray_.clear();
   // It was only a probe of the folder.
-  if (!has_computed(true) && closed_.erase(name) > 0) closed_.erase(kind_of(name));
+  if (!have_computed_ && Clock::now() - busy_.time < straight_after && written_.erase(name) > 0 &&
+      written_.empty())
+    closed_.clear();
   // A program that makes room deletes the marker of a whole checkpoint first. Any other is a lock.
   if (is_empty_and_saved && !job_.names.is_end(name) && resumes() && *was_prompt_)
     fail_halved(quote(name) + " is deleted");
 }
 
-void Probation::note_meeting(bool is_busy, bool is_last) {
+void Probation::note_meeting(const Moment& busy, bool is_last) {
   if (stage_ == Stage::passed) return;
-  if (is_busy) busy_ = {.barriers = job_.barriers};
-  if (stray_.empty() || !*was_prompt_) return;
-  if (is_last || (job_.barriers >= busy_.barriers + 3 && Clock::now() - busy_.time > straight_after))
-    fail_halved(quote(stray_) + " comes");
+  busy_ = busy;
+  have_computed_ = job_.barriers >= busy.barriers + 3 && Clock::now() - busy.time > 1s;
+  if (!stray_.empty() && *was_prompt_ && (is_last || have_computed_)) fail_halved(quote(stray_) + " comes");
 }
 
 void Probation::note_commit() {
   const bool is_first = stage_ == Stage::before_commit && job_.settings.writers != Writers::any;
   stage_ = is_first ? Stage::after_commit : Stage::passed;
-  closed_.clear();
+  written_.clear();
 }
 
 }  // namespace cairn::posix

@@ -2,6 +2,7 @@
 // do is stop the job. See journal/exec-proofs.md.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -41,8 +42,10 @@ class Probation {
   /// Of a file of the job's last version.
   void note_renaming(const std::string& from, const std::string& to);
   void note_deletion(const std::string& name, bool is_empty_and_saved);
-  /// For a meeting that no sign precedes. Some rank `is_busy` with files that this one has no part in.
-  void note_meeting(bool is_busy, bool is_last);
+  /// When this rank last closed a file, or any rank before their last meeting.
+  const Moment& busy() const { return busy_; }
+  /// For a meeting that no sign precedes, with the latest that any rank was `busy`.
+  void note_meeting(const Moment& busy, bool is_last);
   void note_commit();
 
  private:
@@ -51,16 +54,18 @@ class Probation {
   /// Whether this is the rank's first step since the commit, and at most one barrier has come between.
   bool resumes();
   bool is_known(const std::string& kind) const;
-  bool has_computed(bool rewrites) const;
+  bool begins_again(const std::string& name, int flags) const;
   [[noreturn]] void fail_halved(const std::string& step) const;
 
   Job& job_;
   Stage stage_ = Stage::before_commit;
-  std::set<std::string> kinds_;   ///< Of the names that this rank has made for the first checkpoint,
-  std::string first_kind_;        ///< which it began with this one.
-  std::set<std::string> closed_;  ///< Those that the first --match names, and their kinds.
+  std::set<std::string> kinds_;    ///< Of the names that this rank has made for the first checkpoint,
+  std::string first_kind_;         ///< which it began with this one.
+  std::set<std::string> written_;  ///< Those that the first --match names,
+  std::map<std::string, std::string> closed_;  ///< and the last part that it matched, by kind.
   std::string sign_;
   Moment busy_;
+  bool have_computed_ = false;      ///< All ranks, between then and their last meeting.
   std::optional<bool> was_prompt_;  ///< Whether it resumed straight after the commit, once it has.
   std::string stray_;  ///< The name that it resumed with, if that may be of the first checkpoint.
 };

@@ -198,7 +198,7 @@ def test_the_next_job_clears_up_only_after_its_own_run(site: Site) -> None:
     assert {"chk.0", "chk.1"} < set(site.left())
     site.exec(2, [*BY_MARKER, "--history", "branch", "--take-over"], *CASES, "one_checkpoint")
     assert [name for name in site.left() if "-extra-" not in name] == others and len(others) == 4
-    assert site.unsaved() == {"chk.1/b": b"whole"}
+    assert site.unsaved() == {"chk.1/a": b"whole", "chk.1/b": b"whole"}
 
 
 def test_ranks_that_do_not_share_their_folder_are_refused(site: Site) -> None:

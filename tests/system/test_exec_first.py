@@ -51,6 +51,12 @@ def test_a_first_checkpoint_may_not_go_on(site: Site, ranks: int, end: str, word
     assert [site.files(version) for version in site.fit()] == [{"chk": b"whole"}]
 
 
+@pytest.mark.parametrize(("form", "way"), [("chk.1/{}.{}", "computes"), ("chk.1.{}.{}", "waits")])
+def test_a_slow_first_checkpoint_is_not_taken_for_two(site: Site, form: str, way: str) -> None:
+    site.exec(2, FLAGS, *CASES, "writes_slowly", form, way)
+    assert site.saved() == [1] and len(site.files(1)) == 4
+
+
 @needs_no_stall
 def test_a_new_number_of_ranks_tests_the_flags_again(site: Site) -> None:
     site.exec(1, RENAMED, *CASES, "writes_one_rank_at_a_time")

@@ -127,6 +127,7 @@ void before_exec(const char* call, char* const* environment) {
     has_settings |= variable.substr(0, variable.find('=')) == settings_variable;
   }
   if (!(has_library && has_settings) && before_leaving(call, 0) != 0) end_process(stopped_code);
+  if (process != nullptr && !is_child()) exit_status = -1;  // The call may fail.
 }
 
 void watch_end_of_exit() {

@@ -26,8 +26,12 @@ struct RecordOfRelease06 {
 };
 
 TEST(FolderRecord, OfRelease06KeepsAllButItsHabits) {
-  const auto record = serial::decode<FolderRecord>(serial::encode(RecordOfRelease06{
-      {{"mesh", {3, "mesh", 9}}}, {"log"}, {{{{2, true}}, {}}, true, {"chk.tmp"}}, {{"out", {.mode = 0750}}}, {{"latest", "chk.4"}}}));
+  const auto record =
+      serial::decode<FolderRecord>(serial::encode(RecordOfRelease06{{{"mesh", {3, "mesh", 9}}},
+                                                                    {"log"},
+                                                                    {{{{2, true}}, {}}, true, {"chk.tmp"}},
+                                                                    {{"out", {.mode = 0750}}},
+                                                                    {{"latest", "chk.4"}}}));
   EXPECT_EQ(record.older.at(0).file.version, 3);
   EXPECT_EQ(record.also.at(0), "log");
   EXPECT_EQ(record.folders.at("out").mode, 0750);

@@ -206,9 +206,9 @@ def hears_no_bulk() -> None:
 def probes_long_before() -> None:
     Path(f"chk.probe{WORLD.rank}").write_text("a")
     os.remove(f"chk.probe{WORLD.rank}")
-    for _ in range(12):
-        WORLD.Barrier()
+    WORLD.Barrier()
     compute("probed")
+    time.sleep(2.1)
     save("chk.probe0")
 
 

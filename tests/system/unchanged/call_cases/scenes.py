@@ -10,7 +10,7 @@ from pathlib import Path
 
 from mpi4py import MPI
 
-from call_cases.kit import WORLD, case, create, got, open_together
+from call_cases.kit import WORLD, case, create, got, in_turn, open_together
 
 MENDED = "mended" in sys.argv
 
@@ -35,6 +35,12 @@ def talk() -> None:
 
 def barrier_if_mended() -> None:
     WORLD.Barrier() if MENDED else talk()
+
+
+def compute() -> None:
+    for _ in range(5):
+        time.sleep(0.25)
+        WORLD.Barrier()
 
 
 def die() -> None:
@@ -313,8 +319,7 @@ def rewrites_one_file() -> None:
         if WORLD.rank == 0:
             put(sys.argv[2].format(step), step)
             got(step)
-        for _ in range(12):
-            WORLD.Barrier()
+        compute()
     die()
 
 
@@ -323,3 +328,17 @@ def only_touches_its_marker() -> None:
     for step in 1, 2:
         put(f"chk.{step}")
         os.close(create("done"))
+
+
+@case
+def writes_slowly() -> None:
+    """One checkpoint, with that form of name for each rank's two files, and a long way between them."""
+    form, way = sys.argv[2:]
+    os.makedirs("chk.1", exist_ok=True)
+    for level in 0, 1:
+        if way == "waits" and WORLD.rank == level:
+            time.sleep(2.1)
+        with in_turn():
+            put(form.format(level, WORLD.rank))
+        compute() if way == "computes" else WORLD.Barrier()
+    put("done")
