@@ -22,6 +22,7 @@ A folder of an earlier release has no line, and its own cluster must still open 
 | A higher `format` in the configuration | Rewriting the file would change it, and a line that is copied back would lose it |
 | **New names start with `c7-`, and take no folder of an earlier release** | Chosen. The fact travels with the name |
 
+Two clusters that are both of earlier releases are told apart only as before, until each has started once with this one.
 A mark that is damaged or was never written proves nothing, since one bad sector must not end a node. The archive and the votes then decide as before, and the tests of those guards now delete the mark first.
 
 ### The deleted run
