@@ -75,7 +75,7 @@ case $role in
       scratch=$(mktemp -d)
       trap 'rm -r "$scratch"' EXIT
       cairn init "$scratch" --hosts "$buffers" --folder "$folder" --capacity 1TB --archive s3://cairn \
-        --archive-endpoint "$endpoint" --archive-tls off >/dev/null
+        --archive-endpoint "$endpoint" --archive-tls off --cluster "bench-${services[0]}" >/dev/null
     ) &
     exec cairn-object-service --folder "$objects" --listen "${services[number]}:7430" --rate "$rate" \
       --latency-ms "$latency"

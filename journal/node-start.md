@@ -42,6 +42,8 @@ but a mended log repeats old graves, which would then drop commits of the name's
 Blank nodes exit 7, unless another node's folder names a catalog, as when an empty archive replaces a lost one. Folders that the operator has called new pass the start, and the catalog then refuses to be founded.
 `cairn recover --yes` still goes on from there: that is the owner's word that all is lost, and it is all that a real loss of both folders and archive shows.
 
+The first version had no way to prepare an archive for a name of one's own, and so stopped `bench/site.sh`, which writes its files on each host. A site that makes them from a template would have met the same. `init --cluster` is for those.
+
 ## One rule
 
 Five classes judged a start, in an order that only `serve` knew. Three had a waiting server of their own, two had their own client for the other nodes, and no decision could be tested without a cluster.

@@ -23,10 +23,10 @@ def set_line(cluster: Cluster, key: str, line: str) -> None:
         config.write_text(re.sub(f"(?m)^{key} = .*", line, config.read_text()))
 
 
-def init_anew(cluster: Cluster, spare: Path, archive: Path) -> str:
+def init_anew(cluster: Cluster, spare: Path, archive: Path, *flags: str) -> str:
     """Points the cluster at the archive, and returns the line that `init` draws for it."""
     cluster.run("init", spare, "--hosts", "a,b,c,d", "--folder", "/spare", "--capacity", "1GiB", "--archive",
-                archive)
+                archive, *flags)
     set_line(cluster, "url", f'url = "{archive}"')
     return line_of(spare / "cluster.toml")
 
@@ -94,7 +94,7 @@ def test_a_copied_name_founds_no_cluster_in_another_archive(start: Start, tmp_pa
     cluster = start(*FLAGS, "--archive", tmp_path / "first")
     put(cluster, "r", 1, 1000)
     cluster.wipe(*NODES)
-    drawn = init_anew(cluster, tmp_path / "spare", tmp_path / "second")
+    chosen = init_anew(cluster, tmp_path / "spare", tmp_path / "second", "--cluster", "our lab")
     all_refuse(cluster, "prepared for a new cluster of another name")
     assert not any(cluster.node_dir(node).exists() for node in NODES)
     # It calls the folders new, so only the catalog can object.
@@ -102,7 +102,7 @@ def test_a_copied_name_founds_no_cluster_in_another_archive(start: Start, tmp_pa
     cluster.wipe(*NODES)
 
     init_anew(cluster, tmp_path / "later", tmp_path / "second")  # Each `init` of an unused archive counts.
-    set_line(cluster, "cluster", drawn)
+    set_line(cluster, "cluster", chosen)
     cluster.up()
     cluster.run("newest", "r", code=NOT_FOUND)
 

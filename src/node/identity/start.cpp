@@ -227,12 +227,12 @@ std::string Start::explain(Decision decision, const Answers& answers) const {
            "right, move the folder aside, as it may have that cluster's only copy of a version",
            archive_.detail, config_.archive.url);
     case Decision::refuse_founding:
-      fail(
-          Errc::refused,
-          "the archive {} was prepared for a new cluster of another name, and this one could answer for the "
-          "cluster whose name it has. Correct the url, or use the line `cluster` that `cairn init` wrote for "
-          "this archive. If it replaces a lost one, first start the nodes that have their folders",
-          config_.archive.url);
+      fail(Errc::refused,
+           "the archive {} was prepared for a new cluster of another name, and this one could answer for the "
+           "cluster whose name it has. Correct the url, or use the files that `cairn init` wrote for this "
+           "archive. If it replaces a lost one, first start the nodes that have their folders. If no other "
+           "cluster has this name, run `cairn init --cluster NAME` on the archive",
+           config_.archive.url);
     case Decision::await_confirmation:
       return fmt::format(
           "node {} waits for the archive or the other nodes to confirm that {} is this cluster's; if it is "
