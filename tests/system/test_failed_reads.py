@@ -47,6 +47,8 @@ def test_the_copy_outlasts_a_restart_and_a_full_buffer(cluster: Cluster, relay: 
     for version in range(1, 13):
         put(cluster, "other", version, 8 * MiB)
     check(cluster, "r", 1, MiB)
+    cluster.wait_status("the failing mend",
+                        lambda now: not now["healthy"] and "cannot be drained again" in str(now["problems"]))
     assert relay.uploads_of_bad <= len(NODES)  # Each rests after one that has not helped.
 
 

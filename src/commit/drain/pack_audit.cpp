@@ -188,6 +188,9 @@ void PackAudit::describe(Health& health) const {
     const Record& record = state_.ledger.at(txn);
     const Status trouble = check.spread.trouble();
     health.archive_fails |= check.scope != Scope::sample && !check.mends && stands_still(txn);
+    // No upload has helped, or none gets in.
+    health.archive_fails |=
+        check.mends && record.loss && record.loss->corrupt && check.spread.keeps_failing();
     if (check.scope == Scope::sample) {
       if (trouble.code == Errc::unavailable && !check.spread.keeps_failing()) continue;
       health.problems.push_back(
