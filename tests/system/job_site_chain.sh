@@ -9,9 +9,9 @@ submit() {
   # shellcheck disable=SC2086
   sbatch --parsable --output "$1.out" $2 "$1.sh" >"$1.id"
 }
-await() { until [[ -s $1 ]]; do sleep 0.1; done; }
+await() { until [[ -s $1 ]]; do [[ $1 == *.code || ! -s ${1%.*}.code ]] && sleep 0.1 || exit; done; }
 save='echo $SLURM_JOB_ID >state; cairn put sim $SLURM_JOB_ID k=state --ranks 1'
-mpi='SLURM_NODELIST=$CAIRN_HOSTS SLURM_TASKS_PER_NODE="1(x$CAIRN_HOST_COUNT)" mpirun'
+mpi='mpirun --host $CAIRN_HOSTS -n $CAIRN_HOST_COUNT'
 solver="$mpi p4est_advection melt --every 30 --level 6"
 
 # Beside all the rest, a job meets its time limit.

@@ -256,8 +256,8 @@ def test_after_sigterm_the_restart_point_goes_first(jobs: Jobs, address: str) ->
 
 
 def test_the_command_is_warned_in_time_for_a_last_checkpoint(jobs: Jobs) -> None:
-    done = jobs.run(f"trap '{saves(1)}; exit 3' USR1; {WAIT}", "--signal", "USR1", "--time-limit", "1h",
-                    "--notice", "1h", code=3)
+    done = jobs.run(f"trap '{saves(1)}; exit 3' USR1; {WAIT}", "--signal", "USR1", "--time-limit", "4m",
+                    "--notice", "4m", code=3)
     assert "asked for its last checkpoint" in done.err and list(jobs.versions()) == [1]
     jobs.run("trap 'exit 3' USR1; sleep 3", "--signal", "USR1", "--time-limit", "1h")
 

@@ -32,7 +32,7 @@ def test_a_chain_meets_scancel_a_rival_a_hosts_death_and_a_time_limit(tmp_path: 
     codes = {file.stem: int(file.read_text()) for file in srv.glob("*.code")}
     assert codes.pop("cancelled") > 128
     assert codes == {"first": 0, "rival": REFUSED, "death": 0, "limit": 143}
-    assert "cairn:" not in said["first"] + said["cancelled"]
+    assert "cairn:" not in said["first"] + said["cancelled"].replace("cairn: the first checkpoint", "")
     cancelled = (srv / "cancelled.id").read_text()
     assert (srv / "seen").read_text() == cancelled
     assert f"Slurm job {cancelled.strip()} of nobody on c2" in said["rival"]

@@ -76,8 +76,12 @@ class Agent {
       if (!started_) start_nodes(orders.value().nodes);
     }
     for (auto& [node, process] : nodes_) process.signal(SIGKILL);
-    nodes_.clear();
-    scratch_.reset();
+    // A large folder takes a while, and silence would pass for this host's death.
+    const auto cleared = std::async(std::launch::async, [this] {
+      nodes_.clear();
+      scratch_.reset();
+    });
+    while (cleared.wait_for(beat_period) != std::future_status::ready) (void)report();
     state_.left = true;
     (void)report();
   }
@@ -88,8 +92,7 @@ class Agent {
   void make_offer() {
     Offer& offer = state_.offer;
     offer.address = {reachable_address(invitation_.interface), ports_.claim(2 * most_nodes_on_host)};
-    scratch_.emplace(invitation_.folder.empty() ? fs::absolute(fs::temp_directory_path())
-                                                : fs::path(invitation_.folder));
+    scratch_.emplace(invitation_.folder.empty() ? temporary_folder() : fs::path(invitation_.folder));
     offer.folder = scratch_->path();
     offer.free_bytes = scratch_->free_bytes();
     offer.memory_bytes = memory_bytes();

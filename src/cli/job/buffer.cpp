@@ -42,9 +42,14 @@ Versions unpersisted(client::Session& session) {
 
 }  // namespace
 
-// Whoever had the earlier ones has lost the archive.
-JobBuffer::SharedFolder::SharedFolder(const ArchiveConfig& archive, Incarnation incarnation)
-    : path(client::job_folder(archive, incarnation)) {
+JobBuffer::SharedFolder::SharedFolder(const ArchiveConfig& archive, Incarnation incarnation, bool brief) {
+  // It has one host, and may be there to prune an archive that is full.
+  if (brief) {
+    path = local.emplace(temporary_folder()).path();
+    return;
+  }
+  path = client::job_folder(archive, incarnation);
+  // Whoever had the earlier ones has lost the archive.
   std::error_code ignored;
   for (const auto& [number, earlier] : client::job_folders(archive)) {
     if (number <= incarnation) fs::remove_all(earlier, ignored);
@@ -62,7 +67,7 @@ JobBuffer::JobBuffer(Request request, const Signals& signals)
     : request_(std::move(request)),
       signals_(signals),
       claim_(request_.fresh.archive, request_.terms, signals.stop()),
-      shared_(request_.fresh.archive, claim_.job().incarnation) {
+      shared_(request_.fresh.archive, claim_.job().incarnation, request_.terms.brief) {
   const Progress progress("starting the buffer");
   Invitation invitation{
       .tls = request_.fresh.tls, .folder = request_.folder, .interface = request_.interface};
@@ -95,10 +100,7 @@ JobBuffer::JobBuffer(Request request, const Signals& signals)
   }
 }
 
-// One command's buffer is not for others to find.
-fs::path JobBuffer::client_file() const {
-  return shared_.path / (request_.terms.brief ? "own.toml" : client::job_client_file);
-}
+fs::path JobBuffer::client_file() const { return shared_.path / client::job_client_file; }
 
 ClusterConfig JobBuffer::configure(const Layout& layout) {
   ClusterConfig config = request_.fresh;
@@ -112,7 +114,8 @@ ClusterConfig JobBuffer::configure(const Layout& layout) {
 void JobBuffer::await_service() {
   Status trouble;
   const auto serves = [&] {
-    check_stop(signals_.stop());
+    // To end now would count as a loss, so a signal waits until the buffer can be closed.
+    if (signals_.interrupts() > 1) check_stop(signals_.stop());
     // The catalog is founded on the first five.
     if (const Crew::Roll roll = crew_->roll();
         !roll.ended.empty() && roll.ended.begin()->first < catalog::most_seats)

@@ -4,6 +4,7 @@
 #include "cli/job/claim.hpp"
 #include "cli/job/crew.hpp"
 #include "cli/job/layout.hpp"
+#include "cli/job/scratch.hpp"
 #include "cli/job/signals.hpp"
 #include "client/cluster/session.hpp"
 
@@ -37,9 +38,10 @@ class JobBuffer {
  private:
   /// Deletes the folder when it ends.
   struct SharedFolder {
-    SharedFolder(const ArchiveConfig& archive, Incarnation incarnation);
+    SharedFolder(const ArchiveConfig& archive, Incarnation incarnation, bool brief);
     SharedFolder(const SharedFolder&) = delete;
     ~SharedFolder();
+    std::optional<Scratch> local;
     std::filesystem::path path;
   };
 

@@ -54,6 +54,10 @@ void Claim::take(const Terms& terms, const archive::Patience& patience) {
     archive::write_with_reserve(*archive_, patience, [&] {
       counter_.incarnation = archive::reserve_incarnation(*archive_, 0, patience);
     });
+    if (incarnation_of(make_txn(counter_.incarnation, 0)) != counter_.incarnation)
+      fail(Errc::refused,
+           "{} has had all the jobs that it can number. It can still be read; go on in a new one",
+           place_.url);
     bool judging = false;
     const auto taken = attempt([&] {
       archive::take_over(*archive_, counter_.incarnation, patience, [&](const auto&) {

@@ -1,6 +1,8 @@
 // Watches the time that a job has left, beside what its drain needs.
 #pragma once
 
+#include <deque>
+
 #include "cli/job/allocation.hpp"
 #include "client/cluster/session.hpp"
 
@@ -31,6 +33,7 @@ class Countdown {
  private:
   void run(const std::stop_token& ended);
   void ask_scheduler();
+  std::uint64_t usual_rate(std::uint64_t latest);
 
   client::Session& session_;
   const Allocation& allocation_;
@@ -39,6 +42,7 @@ class Countdown {
   const Millis notice_;
   const std::stop_token stop_;
   Instant next_question_;
+  std::deque<std::uint64_t> rates_;
   bool told_ = false;
   std::atomic<bool> warns_ = false;
   std::atomic<bool> hurries_ = false;

@@ -42,13 +42,10 @@ Crew::~Crew() {
     ending_ = true;
     for (auto& [agent, member] : members_) order(member, {.leave = true});
   }
-  // An agent is silent while it deletes its folder.
-  wait_until(after(1min), [this, dead = roll().dead] {
+  wait_until(after(10min), [this] {
     const std::lock_guard lock(mutex_);
-    return std::ranges::all_of(members_, [&](const auto& entry) {
-      const Member& member = entry.second;
-      return member.state.left || member.closed || launches_[member.state.launch].given_up ||
-             std::ranges::count(dead, member.state.offer.name) > 0;
+    return std::ranges::all_of(members_, [this](const auto& entry) {
+      return entry.second.state.left || entry.second.closed || is_dead(entry.second);
     });
   });
   // A launcher that has lost a host may wait for it.
@@ -163,7 +160,11 @@ std::vector<Offer> Crew::gather(Millis timeout, const std::function<void()>& che
   HostList silent;
   std::ranges::copy_if(allocation_.hosts(), std::back_inserter(silent),
                        [&](const auto& host) { return places.contains(host); });
-  if (!silent.empty()) tell(fmt::format("no answer from {}, so the job goes on without", name_hosts(silent)));
+  if (!silent.empty()) {
+    const std::string said = tail_of(log());
+    tell(fmt::format("no answer from {}, so the job goes on without{}{}", name_hosts(silent),
+                     said.empty() ? "" : ". The launcher says:\n", said));
+  }
   std::vector<Offer> offers;
   for (const auto& [place, agent] : in_order)
     offers.push_back(members_.at(chosen_.emplace_back(agent)).state.offer);

@@ -25,6 +25,9 @@ class Scratch {
   Descriptor lock_;
 };
 
+/// $TMPDIR, or /tmp.
+inline std::filesystem::path temporary_folder() { return absolute(std::filesystem::temp_directory_path()); }
+
 /// What this process's host, or its control group, may use.
 std::uint64_t memory_bytes();
 

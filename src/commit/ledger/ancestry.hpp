@@ -16,4 +16,10 @@ inline void inherit(Ancestors& own, std::uint64_t position, const LogPayload& en
   if (entry.ancestors) inherit(own, *entry.ancestors);
 }
 
+/// For a chain of jobs. No folder of an earlier one comes back, and each entry of the log repeats the list.
+inline void keep_nearest(Ancestors& own) {
+  constexpr std::size_t most = 8;
+  while (own.size() > most) own.erase(std::ranges::min_element(own, {}, &Ancestors::value_type::second));
+}
+
 }  // namespace cairn::commit

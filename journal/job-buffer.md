@@ -1,0 +1,69 @@
+# A buffer on a job's own hosts
+
+## The problem
+
+Of seven leading machines, two have a dedicated tier. Everybody else has an allocation, a disk or memory on each host, and no root.
+A tester (a model) built such a buffer by hand on a Slurm of 12 hosts, from `init`, `srun cairn node` and `recover --yes`. It worked, but:
+
+- each later job needed the disaster command, and 13 to 20 s;
+- a recovery that has no old catalog spares all versions from their rule, so a run with `--keep-last 2` and a quota of five versions stopped in its third job;
+- one host that was dead at the start stopped the job, and nothing could be pruned between jobs.
+
+## Going on from the last job
+
+| Option | Outcome |
+|---|---|
+| An ordinary recovery without its waits | Needs a second meaning in each of its doubts: fences, held credentials, spared versions, void sources. The log also lacks owners, reads and finished sweeps. Not built |
+| A flag "ended cleanly" that the founding believes | The same gaps, and the flag is a second thing that must be true. Not built |
+| **Leave the catalog in the archive** | Chosen. The next founding reads it as a recovery reads a whole old catalog, so no doubt arises and none needed a new case |
+
+The handover is also the only proof of a clean end. It is written after the catalog has halted for good, so no commit can follow it.
+Writing it and then stopping the nodes would leave a moment in which a stray writer is acknowledged and lost in silence.
+The [counter](one-holder.md) only spares the next job its wait of 9 s. So a job that fails before it founds anything hides no earlier loss: the log's last incarnation still has no handover.
+
+A killed job's successor is a forgetful recovery, with one difference. A job's buffer confirms no pin or rule before the archive has it, so the rules go on pruning.
+Otherwise each job that met its time limit would leave its last versions for good.
+
+The job's process wins the archive before any node runs, and blank nodes found that incarnation as they would found the first. A refusal therefore launches nothing.
+
+Each entry of the log lists its catalog's ancestors, which would have made the log grow with the square of the jobs. No folder of an earlier job comes back, so a job lists only eight.
+
+## Starting the nodes
+
+Ports, addresses and free space are known only on each host, so an agent there reports them, and the configuration is written afterwards.
+The secret is in a file in the archive: arguments are public, `pbsdsh` passes no variables, and the ranks need a shared file anyway.
+
+A launcher that lacks one host may end the rest at any later time, so a launch counts only if it is whole. One that fails is repeated in 32 parts, which finds a dead host among 1,000 in two more rounds.
+One `srun` for each host from the start would be simpler, but would send the controller 1,000 steps in every job. `mpirun` ends everything when it loses a host, so it does run once for each.
+
+Nodes die with their agent by the kernel's hand. An agent leaves when the job's port refuses it, but waits 10 minutes on mere silence, since its nodes may hold the only copy.
+
+## What a real Slurm taught
+
+- `scancel` and the time limit signal every process of every step, and `srun` then says that it forces the step's end. In 22.05 the tasks still have until `KillWait`. So agents and nodes ignore the job's signals.
+- After a host's death, the retry's `srun` waited for ever. The dead step keeps its cores until Slurm gives the host up, so retries get `SLURM_OVERLAP=1`.
+  The first guess, that Open MPI waited for a daemon on the dead host, was wrong.
+
+## The end
+
+Restart points go first by the means that let a version [overtake](overtaking.md) an unreadable one: the log keeps the places of those that are passed, so a successor can name them.
+A run's choice stands until it is persisted, or quick commits would let none arrive.
+
+The first margins trusted the drain's latest rate, and counted an unmeasured drain as a tenth of the job. Either could have ended a command hours early, so the rate is now a median, and a step must stay due for a while.
+
+Striping stays. To survive its host, as many bytes must leave it as a version has: a slot on the own host would cut the network's 1.14 bytes for each stored byte to only 1.09.
+Only the ranks' home is local.
+
+## Figures
+
+`bench/job_buffer.py`, with 16 hosts as processes on one machine of 32 cores, whose load was 60 to 110 from other work. Medians of five:
+
+| | Goal | Measured |
+|---|---|---|
+| From the command to serving, with an empty archive | | 1.31 s |
+| The same with 10,000 versions | 2 s | 1.79 s (1.59 to 1.95) |
+
+## Not done
+
+The comparison with SCR, the cost to a solver beside the nodes, and any run on real machines. PBS, LSF and Flux have met only stand-ins.
+A reader that uses a running job's buffer does not move to the archive when the job ends.
