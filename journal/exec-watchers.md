@@ -1,5 +1,7 @@
 # Committing under `cairn exec` without the program's help
 
+**Superseded** in release 0.7.0, which has no watchers and [commits only on proof](exec-proofs.md).
+
 ## The problem
 
 Release 0.5.0 committed only inside a barrier or `MPI_Allreduce` of all ranks. Testers (models) found that GROMACS makes none on one rank or with PME ranks, and that many programs end with `MPI_Abort(comm, 0)` straight after their last checkpoint. Those checkpoints were neither in Cairn nor on disk.

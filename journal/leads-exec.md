@@ -1,5 +1,7 @@
 # Leads on `cairn exec`
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](exec-proofs.md).
+
 Testers (models) noted these about 0.5.0. "Ran" is a new trial on the real programs, under Open MPI 4.1 on one machine. "Test" means that an existing test or script was run.
 
 | Lead | How | Verdict | More |

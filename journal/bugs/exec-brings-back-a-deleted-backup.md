@@ -1,5 +1,7 @@
 # Under `cairn exec`, a deleted backup was in a restart's way
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model).
 - **Showed** as ENOTEMPTY when `chk` became `chk.old`, in every restart.
 - **Cause:** a restart sees the folder as at the commit, and the program deleted `chk.old` just after that.

@@ -1,5 +1,7 @@
 # Under `cairn exec`, a deleted marker stayed in its version
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model).
 - **Showed** with an empty `chk.unfinished` that the program deletes after the barrier. Each restart discarded a whole checkpoint.
 - **Cause:** a marker that came straight after a commit had the checkpoint saved again, and one that went did not.

@@ -1,5 +1,7 @@
 # Open bugs of `cairn exec` that only a guess or speed work would cure
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 Testers (models) suspected these from the code or the manual. Each script shows its bug, and passes with `CONTROL=1`. At first no fix was built: the last two guesses of this kind were [undone](exec-waits-for-a-rank-with-fewer-files.md), as [both](exec-side-file-is-of-a-later-step.md) harmed correct programs.
 
 | Script | Cause | Why it is open |

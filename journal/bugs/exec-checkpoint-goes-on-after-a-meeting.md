@@ -1,5 +1,7 @@
 # Under `cairn exec`, one rank's checkpoint could go on after its commit unnoticed
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model): `exec-saves-each-field-as-a-checkpoint`, `exec-mixes-steps-if-a-file-follows-the-sign`, `exec-restart-lacks-a-later-marker`.
 - **Showed** with a wrong `--end`, as a version for each field, versions that mixed two steps, or a marker one version late.
 - **Cause:** what came straight after the first commit was suspected only if other ranks wrote it.

@@ -1,5 +1,7 @@
 # `cairn exec` dropped a checkpoint that no meeting followed
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model): `exec-checkpoint-waits-for-no-meeting`, `exec-exit-drops-*`, `exec-script-saves-nothing-with-exit-0`.
 - **Showed** as a restart from an earlier step, after exit 0 or a kill. GROMACS saved nothing on one rank.
 - **Cause:** only the program's own barriers committed, and the exits checked only for a commit that had begun.

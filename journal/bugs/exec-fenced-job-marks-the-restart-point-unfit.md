@@ -1,5 +1,7 @@
 # A job that had lost its run marked the restart point unfit
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model), with `cairn exec --take-over` in the folder of a running job.
 - **Showed** as "the program has deleted its newest checkpoint", and a restart from the one before.
 - **Cause:** the new job removes the old one's stubs, and the old one took that for the program's deletion.

@@ -1,5 +1,7 @@
 # Three fixes of `exec` took in too much
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 A tester (a model) found these by reading the fixes. Each script passed on the code before them. The tests are in test_exec_rules.py.
 
 ## The rest of a deleted checkpoint became a version

@@ -1,5 +1,7 @@
 # Under `cairn exec`, ranks disagreed on whether a pruned file was there
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model), with two names in turn and `--keep-last 1`.
 - **Showed** as a hang in `MPI_File_open` under Open MPI, and as ENOENT in all ranks but the first under MPICH.
 - **Cause:** a pruned file is absent for an open without `O_CREAT`. Both libraries give that flag only in rank 0, whose open left no trace.

@@ -1,5 +1,7 @@
 # Under `cairn exec`, a failure did not count once the close had committed
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model): `exec-python-error-commits-half-a-file`.
 - **Showed** with h5py. An exception in a `with` block closed half a file, the job exited 1, and the half was the fit restart point.
 - **Cause:** only a commit that an exit waited for looked at the status. `MPI_File_close` and `MPI_Finalize` commit before that is known.

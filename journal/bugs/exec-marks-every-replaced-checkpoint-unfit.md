@@ -1,5 +1,7 @@
 # Under `cairn exec`, making room for a checkpoint spoilt the one before
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model), with a program that deletes its files, passes a barrier and writes them anew, and has no other barrier.
 - **Showed** as a run in which every version was unfit, so that the next job began at step 0. If only the marker was deleted, the rest became a fit version.
 - **Cause:** the meeting that confirms a watchers' commit took any missing file for the last word on that checkpoint. A version that a meeting had committed was not judged so.

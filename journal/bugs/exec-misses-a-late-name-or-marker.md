@@ -1,5 +1,7 @@
 # Under `cairn exec`, a last name or a marker came too late for its version
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model), twice. Each restart found the checkpoint before, and was stopped.
 
 | It showed with | Cause | Fix | Test, in test_exec_rules.py |

@@ -1,5 +1,7 @@
 # A restart under `cairn exec` mixed up files on two file systems
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model), by reading. It repeated on two new tmpfs mounts.
 - **Showed** as the bytes of `b/chk` in a read of `a/chk`. The job stopped only at its next commit or its end.
 - **Cause:** a stub is known by its inode's number alone.

@@ -1,5 +1,7 @@
 # Under `cairn exec`, a link can lead to the checkpoint before the restart point
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model).
 - **Showed** after `cairn mark unfit`. Each job started one checkpoint too early, and was stopped before it saved.
 - **Cause:** a version records links at its commit, and the program sets `latest` after that.

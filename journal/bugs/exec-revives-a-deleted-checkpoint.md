@@ -1,5 +1,7 @@
 # A checkpoint that the program deleted as bad stayed the restart point
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model): `exec-revives-a-deleted-checkpoint`.
 - **Cause:** a deletion was looked for only at the meeting after a watchers' commit.
 - **Fix:** the rank that deletes the last version's first file looks at the folder 5 s later, or at its exit. If that version's files are gone, none is new, and an older checkpoint of their kind is left, the version turns unfit.

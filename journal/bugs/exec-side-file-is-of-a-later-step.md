@@ -1,5 +1,7 @@
 # The watchers paired a checkpoint with a later step's side file
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model): `exec-watcher-copies-side-file-of-a-later-step`.
 - **Showed** as the checkpoint of step 1 beside the `--also` file of step 10, in a program with no barriers and short steps.
 - **Cause:** the watchers read the file at their commit, 1 to 5 s after the sign.

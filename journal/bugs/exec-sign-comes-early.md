@@ -1,5 +1,7 @@
 # Under `cairn exec`, an early sign saved half a checkpoint, or a temporary name
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model): `exec-saves-each-wave-as-a-checkpoint`, `exec-saves-temporary-name`, `exec-commits-file-closed-by-an-error`, `exec-commits-half-when-a-marker-is-deleted`, `exec-takes-deleting-a-marker-for-the-end`.
 - **Showed** as a restart point with half of the ranks, or with `chk.tmp`.
 - **Cause:** nothing looked at what followed a commit, and Fortran's way to delete a marker looked like touching it.

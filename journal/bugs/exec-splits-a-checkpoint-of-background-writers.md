@@ -1,5 +1,7 @@
 # Under `cairn exec`, a meeting split a checkpoint that threads were writing
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model).
 - **Showed** as two fit halves, when one rank's thread was 0.5 s slower and an allreduce came between.
 - **Cause:** a meeting was taken as word from the whole rank, though only one thread is in it.

@@ -1,5 +1,7 @@
 # `cairn exec` stopped a program whose second checkpoint came at once
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found** with GROMACS on one rank.
 - **Cause:** a file that is opened between a run's first sign and its commit was taken as proof of a wrong `--end`.
 - **Fix:** if `--end` is one name, and the rank truncates its first file again, or makes one of its kind after renaming that away, it has begun the next checkpoint. It then waits for the watchers.

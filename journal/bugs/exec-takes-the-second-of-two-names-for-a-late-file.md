@@ -1,5 +1,7 @@
 # Under `cairn exec`, the second of two names joined the first checkpoint
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model), with `chk.odd` and `chk.even`, a barrier before each marker, and none in the steps.
 - **Showed** as versions that paired each checkpoint with the marker of the one before.
 - **Cause:** a new kind of name with no other number counted as late, even in the rank that had given the sign. The barrier in the middle of the next checkpoint then committed both.

@@ -1,5 +1,7 @@
 # Tests of `cairn exec` could fail after a stall
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 Found by reading and by injected delays. Neither was seen in CI.
 
 - **Eleven cases need two calls within 2 s.** A build with that limit at 0 named them. `needs_no_stall` now repeats one that fails, twice at most, and only if its job lasted 2 s or more. No assertion has changed. With 2.2 s injected into first tries, 11 were repeated, and all passed.

@@ -1,5 +1,7 @@
 # Under `cairn exec`, a rank with fewer files than last time held the commit for ever
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model): `exec-never-commits-after-a-rank-has-fewer-files`.
 - **Showed** in a program with no barriers whose mesh had coarsened. The checkpoint was never saved, and the next one stopped the job.
 - **Cause:** the only evidence that a rank had finished was last time's count of files.

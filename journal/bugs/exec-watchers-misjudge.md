@@ -1,5 +1,7 @@
 # The watchers of `cairn exec` took the wrong files for one checkpoint
 
+**Superseded** in release 0.7.0 where it guesses a checkpoint's end, or calls a bug open: `exec` now [commits only on proof](../exec-proofs.md).
+
 - **Found by** a tester (a model): `exec-commits-between-a-slow-ranks-files`, `exec-splits-checkpoint-at-a-slow-rank`, `exec-abort-commits-file-that-unwinding-closed`, `exec-takes-next-checkpoint-for-a-late-file`, `exec-commits-rotation-as-restart-point`, `exec-saves-old-checkpoint-with-later-side-file`. All came with the watchers, and were in no release.
 - **Showed** as fit halves, as two checkpoints in one version, and as a checkpoint with the next step's side file.
 - **Cause:** a rank counted as done once it had any bytes, and on another rank count its habits were forgotten. Any end file began the next checkpoint. Any rename or side file renewed the last. A failing exit committed whatever was closed.

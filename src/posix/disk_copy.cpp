@@ -51,10 +51,7 @@ void give_back_or_wait(const Job& job) {
 }  // namespace
 
 void copy_to_disk(Job& job, const std::function<void()>& call) {
-  if (!job.copies) {
-    if (!job.committed.start() && !std::exchange(job.has_skipped_copy, true)) job.stubs.set(Mark::sparse, 0);
-    return;
-  }
+  if (!job.copies) return;
   const auto copied = attempt(call);
   if (copied.ok()) return;
   job.copies = false;
@@ -83,8 +80,10 @@ void give_back(const Job& job) {
 
 void give_back(const Names& names, const Stubs& stubs, const std::string& owner) {
   const Stubs dead = stubs.of_job(owner);
-  if (!dead.has(Mark::sparse, 0) && !dead.has(Mark::uncopied, 0))
-    make_real(names, dead, [](FileId) { return true; });
+  // Its folder may be another user's.
+  if (auto is_done = attempt([&] { return dead.has(Mark::saved, 0) || dead.has(Mark::uncopied, 0); });
+      is_done.ok() && !is_done.value())
+    make_real(names, dead, [&](FileId file) { return dead.has(Mark::copied, file); });
 }
 
 }  // namespace cairn::posix

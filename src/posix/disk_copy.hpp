@@ -20,7 +20,7 @@ Descriptor uncached(const Descriptor& stub);
 /// The job ends. This turns the stubs of what it has not saved into real files, if they have the bytes, and
 /// says where those are. It never throws, and needs no lock if no other thread can go on.
 void give_back(const Job& job);
-/// The same for a job that died before it saved anything. `owner` is as in StubName.
+/// The same for a job that died before its flags had saved anything. `owner` is as in StubName.
 void give_back(const Names& names, const Stubs& stubs, const std::string& owner);
 
 }  // namespace cairn::posix

@@ -89,11 +89,18 @@ def test_a_first_checkpoint_that_is_not_saved_comes_back(site: Site, way: str) -
     assert site.unsaved() == {"chk.1": cells(LARGE)} and ("/unsaved" in output) == (way == "dies")
 
 
+def test_so_does_the_first_under_new_flags(site: Site) -> None:
+    site.exec(2, FLAGS, *CASES, "one_checkpoint")
+    site.exec(2, ["--match", "chk*", "--end", "typo"], *CASES, "writes_and_leaves", "dies", LARGE,
+              succeeds=False)
+    site.exec(2, FLAGS, *CASES, "only_reads", "chk")
+    assert site.unsaved() == {"chk.1": cells(LARGE)}
+
+
 @pytest.mark.parametrize("first", [5, LARGE])
 def test_a_later_one_comes_back_only_after_a_small_one(site: Site, first: int) -> None:
     site.exec(2, FLAGS, *CASES, "writes_and_leaves", "fails", first, 7, succeeds=False)
-    # A branch takes the dead job for a first one, whose stubs it must not mistake for copies.
-    site.exec(2, [*FLAGS, "--history", "branch"], *CASES, "one_checkpoint")
+    site.exec(2, FLAGS, *CASES, "only_reads", "chk.1")  # It must not take the dead job's stubs for copies.
     assert site.unsaved().get("chk.2") == (cells(7) if first == 5 else None)
     assert site.files(1) == {"chk.1": cells(first)}
 
