@@ -51,7 +51,7 @@ by_library() {
   forget "native-$1" "the library"
 }
 by_exec() {
-  measure "stall in s, $1, exec" cairn exec "$1" --history branch --match 'chk*' --end 'chk*' --self-contained -- \
+  measure "stall in s, $1, exec" cairn exec "$1" --history afresh --match 'chk*' --end 'chk*' --self-contained -- \
     exec_bench "$1" chk
   forget "$1" "$1, exec"
 }

@@ -1,5 +1,7 @@
 # Seven rules for a run's history
 
+Release 0.7.0 has replaced rules 1 and 2, and all that is said here of reads and guesses, by [one that never chooses](never-choose-a-parent.md).
+
 ## The problem
 
 [A version's parent](parents.md) was guessed from its step, its base, its token and its job's reads, by one function, while another judged the save from

@@ -227,17 +227,18 @@ CAIRN_API cairn_code cairn_check_world_of_one(void);
 
 // ---- Writing ----
 
-/// How a save with a step, under an ID from the store, follows the run's restart point.
+/// How a save follows the run's restart point. See docs/guides/going-back.md.
 typedef int64_t cairn_history_mode;
 enum {
-  CAIRN_HISTORY_CHECK = 0,  ///< Its job has saved or read that version, and its step is no lower.
-  CAIRN_HISTORY_TRUST = 1,  ///< The job has that state by other means. The step must be higher.
-  CAIRN_HISTORY_BRANCH = 2  ///< It goes back or starts afresh on purpose.
+  CAIRN_HISTORY_CHECK = 0,   ///< Its job has saved or read that version, and its step is no lower.
+  CAIRN_HISTORY_TRUST = 1,   ///< The job has that state by other means.
+  CAIRN_HISTORY_BRANCH = 2,  ///< It goes back to what it restarted from, or to `from`.
+  CAIRN_HISTORY_AFRESH = 3   ///< It continues nothing, and abandons all versions.
 };
 
 typedef struct cairn_write_options {
   size_t struct_size;
-  const int64_t* step;  ///< Ranks that give one must agree. Rank 0's step, time and attributes are kept.
+  const int64_t* step;  ///< Ranks that give one must agree. Of each attribute, the lowest rank's is kept.
   const double* time;
   const uint64_t* base;  ///< The version whose blocks and boxes this one has unless it puts or erases them.
   size_t attribute_count;
@@ -253,6 +254,7 @@ typedef struct cairn_write_options {
   uint64_t allow_empty;
   /// Above 0, unchanged blocks refer to the bytes of up to this many of the job's last versions.
   uint64_t reuse;
+  const uint64_t* from;  ///< The version that this one continues, whatever its job has saved or read.
 } cairn_write_options;
 
 typedef struct cairn_write_stats {

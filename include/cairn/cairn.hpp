@@ -280,7 +280,7 @@ class CAIRN_API Run {
 
   /// Claims the run and begins the job's next version, under an ID that the store gives to all its ranks.
   /// Several ranks must give the step, and those that differ never share a version. Throws Refused if another
-  /// job has the run, or if a step does not continue its restart point: see History.
+  /// job has the run, or if the save may not continue its restart point: see History.
   Transaction begin_next(const Participant& me = {}, WriteOptions options = {}) const;
   /// The same under an ID of the caller's. Throws Refused if that is not above the newest, unfit or not.
   Transaction begin(VersionId version, const Participant& me = {}, const WriteOptions& options = {}) const;

@@ -10,3 +10,4 @@
 - **A third case:** LSF's manual says that `LSB_RESTART` is set when a job is run again after its host has failed, or is migrated. It is now part of the name, which tells such a start from the first. See `test_lsf_tells_the_ranks_of_a_rerun_from_the_first`.
   `LS_JOBPID` and `LSB_JOBRES_CALLBACK` would tell all starts apart, but nothing says that a task keeps the script's values, and a profiler uses the first as the ID of a step. If they differ, every correct job is refused.
 - **Open:** Ranks of LSF's other starts, or that get the job's ID without the cookie: `requeued-pbs-ranks-count-as-their-first-try`. Their environment and calls equal those of a correct second launch.
+- **Since 0.7.0** [one rule](../never-choose-a-parent.md) replaces this fix, and ends what it left open.

@@ -10,3 +10,4 @@
 - **Cost:** A few more versions, for N saves.
 - **Left:** The parent can still be the wrong one, which `history` and a restart past the branch then follow.
 - **Why it stays:** `branch-follows-the-last-read` restores its state and then a mesh. A job that tries step 200, finds it bad and goes on from 100 makes the same calls. Only an option that names the parent can serve both.
+- **Since 0.7.0** [one rule](../never-choose-a-parent.md) replaces this fix, and ends what it left open.

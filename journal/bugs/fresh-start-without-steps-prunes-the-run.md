@@ -7,3 +7,4 @@
 - **Test:** `test_a_fresh_start_without_steps_prunes_no_longer_line` in test_reads_and_claims.py.
 - **Open:** the fresh start is still the restart point, so the script fails. Commands outside a batch job that give no `--job`, and versions from before 0.6.0, have no streak to protect them.
 - **A regression, mended:** the spared version filled a quota that just fitted the rule, so the new streak could never grow (`spared-streak-fills-the-quota`). Under a rule it now counts against no quota: `test_the_longer_line_fills_no_quota`.
+- **Since 0.7.0** [one rule](../never-choose-a-parent.md) replaces this fix, and ends what it left open.

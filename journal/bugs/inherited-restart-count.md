@@ -7,3 +7,4 @@
 - **Rejected, untried.** Asking `scontrol` for the true count: every rank would call the controller.
 - **Test.** `test_slurm_tells_two_starts_with_one_count_apart`.
 - **Open.** The tasks of `srun` do not descend from the script, and no variable of theirs differs between the tries but those that differ between steps. Nor does the title show where `/proc` hides other users. That is `requeued-pbs-ranks-count-as-their-first-try`.
+- **Since 0.7.0** [one rule](../never-choose-a-parent.md) replaces this fix, and ends what it left open.

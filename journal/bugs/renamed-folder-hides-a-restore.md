@@ -10,3 +10,4 @@
 - **Open.** A renamed restore of an older version on the line: `renamed-folder-hides-an-older-step`. Its requests equal those of a job that looks at that version, and adds a result.
 - **Built and undone.** Knowing a folder by its inode alone. That script passed, but a job that deleted its plot's folder and made another was refused in 3 runs of 5, as ext4 gave it the same number.
   The time of birth would tell those apart. But hosts may differ in whether a network file system shows it, and a folder that is known today would then not be. That was not built.
+- **Since 0.7.0** [one rule](../never-choose-a-parent.md) replaces this fix, and ends what it left open.

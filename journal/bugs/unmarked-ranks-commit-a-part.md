@@ -10,3 +10,4 @@
 - **Open:** If the first part commits before the second starts, the store has seen exactly a plain `put`, and may not take back a commit. Holding every plain `put` back would only move that moment: `unmarked-ranks-commit-a-part`.
 - **Second cases,** by a tester (a model) of the fix: parts that all gave one `--job`, or all `--take-over`, aborted each other in other ways, and the last committed. They are in doubt too.
   So is an orphan with ssh's variables, as after `ssh HOST 'cairn put ... &'`. That also takes in a remote script that ends before its background `put` has started. Only a stand-in for sshd was tried.
+- **Since 0.7.0** [one rule](../never-choose-a-parent.md) replaces this fix, and ends what it left open.

@@ -30,8 +30,8 @@ def add_a_written_file_and_a_fork(cluster: Cluster) -> None:
     written = cluster.dir / "written"
     written.write_bytes(bytes(range(251)) * 40 + bytes(3000) + b"end")
     cluster.run("files", 2, 3, 500, written, program="file_writer")
-    for version, step, history in (3, 10, "trust"), (4, 20, "trust"), (5, 15, "branch"):
-        cluster.run("put", "files", version, f"key={written}", "--step", step, "--history", history)
+    for version, step, how in (3, 10, ["trust"]), (4, 20, ["trust"]), (5, 15, ["branch", "--from", "3"]):
+        cluster.run("put", "files", version, f"key={written}", "--step", step, "--history", *how)
     cluster.run("persist", "files", 5)
 
 

@@ -127,15 +127,14 @@ def test_history_through_a_change_of_dimensions(run: cairn.Run) -> None:
 
 
 def test_history_follows_the_line_and_refuses_a_misspelt_name(run: cairn.Run) -> None:
-    def save(step: int, history: Literal["check", "branch"] = "check") -> None:
-        with run.begin_next(step=step, history=history) as tx:
+    def save(step: int, back_to: int | None = None) -> None:
+        with run.begin_next(step=step, history="branch" if back_to else "check", from_=back_to) as tx:
             tx.put_box("density", [0], np.array([step]))
             tx.put("notes", b"a block")
 
     for step in (60, 80, 100):
         save(step)
-    run.open(1)
-    save(90, "branch")
+    save(90, back_to=1)
     save(95)
     assert [one.value for one in run.history("density", [0])] == [60, 90, 95]
     assert [(info.parent, info.abandoned) for info in run.versions()] == [

@@ -35,7 +35,8 @@ def test_a_program_that_starts_afresh_is_stopped(run: cairn.Run) -> None:
 @pytest.mark.parametrize("lines", ["run.restart(); run.begin_next(step=1000)",
                                    "run.open(); run.begin_next(step=1010)",
                                    "run.begin_next(step=1010, history='trust')",
-                                   "run.begin_next(step=10, history='branch')"])
+                                   "run.begin_next(step=1000, from_=1)",
+                                   "run.begin_next(step=10, history='afresh')"])
 def test_a_program_that_continues_or_asks_goes_on(run: cairn.Run, lines: str) -> None:
     assert not program(run, "run.begin_next(step=1000).commit()")
     assert not program(run, f"{lines}.commit_async()\nrun.begin_next(step=1020).commit()")

@@ -256,6 +256,7 @@ def test_a_version_with_its_own_id_goes_back_on_request(run: cairn.Run) -> None:
         with run.begin(version, step=100 * version) as tx:
             tx.put("x", b"x")
     run.open(1)
-    with run.begin(3, step=150, history="branch") as tx:
+    pytest.raises(cairn.Refused, run.begin, 3, step=150, history="branch").match("only read version 1")
+    with run.begin(3, step=150, history="branch", from_=1) as tx:
         tx.put("x", b"y")
     assert [info.abandoned for info in run.versions()] == [False, True, False]

@@ -60,7 +60,7 @@ def test_it_follows_the_current_line(run: cairn.Run) -> None:
     ids = [put(run, step, (0,), u=[float(step)]) for step in (1, 2, 3, 9)]
     run.mark(ids[0], unfit=True)
     run.open(ids[1]).array("u").read()
-    with run.begin_next(step=3, history="branch") as tx:
+    with run.begin_next(step=3, history="branch", from_=ids[1]) as tx:
         tx.put_box("u", (0,), [-3.0])
     put(run, 4, (0,), u=[4.0])
     put(run, 4, (0,), u=[-4.0])
@@ -75,7 +75,7 @@ def test_a_long_series_stays_that_of_the_opened_line(run: cairn.Run) -> None:
         np.testing.assert_equal(ds.u[:, 0].values, [np.nan if step % 2 else step / 2 for step in range(70)])
         assert ds.n.values.tolist() == [[-1, step] if step % 2 else [step, -1] for step in range(70)]
         run.open(ids[60]).array("u").read()
-        with run.begin_next(step=61, history="branch") as tx:
+        with run.begin_next(step=61, history="branch", from_=ids[60]) as tx:
             tx.put_box("u", (0,), [99.0])
     assert run.open(ids[-1]).info.abandoned
 

@@ -40,7 +40,7 @@ def test_a_put_changes_no_other_name(shared: Cluster, run: str, tmp_path: Path) 
 def test_a_file_has_the_time_of_the_put_that_replaced_it(shared: Cluster, run: str, tmp_path: Path,
                                                          new: bytes) -> None:
     def times(version: int) -> list[int]:
-        cairn(shared, "restore", run, version, tmp_path / f"{version}")
+        cairn(shared, "restore", run, version, tmp_path / f"{version}", "--look")
         return [(tmp_path / f"{version}" / name).stat().st_mtime_ns for name in ("file", "kept")]
 
     tree = write(tmp_path / "tree", {"file": b"old", "kept": b"same"})

@@ -93,8 +93,8 @@ def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
 
 @pytest.mark.parametrize("stored", ["0.4.0.tar.xz"], indirect=True)
 def test_a_rule_of_an_earlier_release_keeps_abandoned_steps_until_it_is_set_again(stored: Cluster) -> None:
-    def saved(step: int, history: str) -> int:
-        stored.run("put", "many", "next", block(stored, "key", b"x"), "--step", step, "--history", history)
+    def saved(step: int, *history: object) -> int:
+        stored.run("put", "many", "next", block(stored, "key", b"x"), "--step", step, "--history", *history)
         stored.run("persist", "many", "newest")
         return int(stored.run("newest", "many").text)
 
@@ -102,7 +102,8 @@ def test_a_rule_of_an_earlier_release_keeps_abandoned_steps_until_it_is_set_agai
         return {entry["version"]: entry["abandoned"] for entry in stored.json("ls", "many")}
 
     stored.up()
-    left, _, last, again = saved(100, "trust"), saved(110, "trust"), saved(100, "branch"), saved(110, "trust")
+    left, _ = saved(100, "trust"), saved(110, "trust")
+    last, again = saved(100, "branch", "--from", left - 1), saved(110, "trust")
     wait_for("the rule", lambda: left + 1 not in kept())
     assert [kept().get(version) for version in (left, last, again)] == [True, False, False]
     assert "until it is set again" in stored.run("retain", "many").text

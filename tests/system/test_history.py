@@ -1,13 +1,14 @@
-"""A run has one history: a save with a step continues what its job restarted from or last wrote."""
+"""A run has one history: a save continues what its job restarted from or last wrote."""
 
 import itertools
+import re
 import shutil
 import uuid
 from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command, wait_for
-from support import ABORTED, INVALID, NOT_FOUND, REFUSED, Start, block, wait_state
+from support import ABORTED, INVALID, REFUSED, Start, block, wait_state
 
 
 class BatchJob:
@@ -43,7 +44,7 @@ class BatchJob:
 
     def refused(self, step: int, *flags: object) -> str:
         said = [task.finish(REFUSED).err for task in self.start_save(step, *flags)]
-        assert all("second history" in text and "--history branch" in text for text in said), said
+        assert all(re.search("second history.*--(history|from)", text) for text in said), said
         return said[0]
 
     def restore(self, version: object = "restart") -> None:
@@ -78,7 +79,7 @@ def test_a_fresh_batch_job_is_stopped_whatever_its_step(shared: Cluster, run: st
                                                         flags: tuple[object, ...]) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
     fresh = BatchJob(shared, run, tmp_path, 102)
-    fresh.refused(100, *flags)
+    assert "--from 1" in fresh.refused(100, *flags)
     said = fresh.refused(5000, *flags)
     assert "SLURM_JOB_ID=101" in said and "--history trust" in said
     fresh.refused(100, "--history", "trust")
@@ -152,27 +153,13 @@ def test_jobs_that_save_at_once_leave_one_history(shared: Cluster, run: str, tmp
     assert len(winners) == 1 and steps(shared, run) == [100, 200, 300]
 
 
-@pytest.mark.parametrize("command", ["put", "save"])
-def test_a_script_that_saves_steps_says_which_job_it_is(shared: Cluster, run: str, tmp_path: Path,
-                                                        command: str) -> None:
-    (tmp_path / "state").write_text("state")
-    save = command, run, "next", block(shared, "state", b"state") if command == "put" else tmp_path
-    said = shared.run(*save, "--step", 1, code=INVALID).err
-    assert "--job" in said and "--history" in said
-    shared.run("newest", run, code=NOT_FOUND)
-    shared.run(*save)
-    shared.run(*save[:2], 5, save[3], "--step", 1)
-    assert "neither saved nor read" in shared.run(*save, "--step", 2, "--job", "new", code=REFUSED).err
-
-
-def test_a_shell_that_is_trusted_goes_on_with_rising_steps(shared: Cluster, run: str, tmp_path: Path) -> None:
-    shell = BatchJob(shared, run, tmp_path, 0)
-    shell.token, trust = (), ("--history", "trust")
-    shell.save(-5, 0, 250, flags=trust)
-    shell.restore()
-    shell.save(500, flags=trust)
-    shell.refused(500, *trust)
-    assert "--history must be" in shell.call("put", run, "next", "--history", "new", code=INVALID)
+def test_jobs_that_are_trusted_go_on_with_rising_steps(shared: Cluster, run: str, tmp_path: Path) -> None:
+    for step in -5, 0, 250:
+        BatchJob(shared, run, tmp_path, 0).save(step, flags=("--history", "trust"))
+    job = BatchJob(shared, run, tmp_path, 0)
+    for step in 100, 250:
+        job.refused(step, "--history", "trust")
+    assert "--history must be" in job.call("put", run, "next", "--history", "new", code=INVALID)
 
 
 @pytest.mark.parametrize("reading", [("get", "restart", "state"), ("get", 1, "state"), ("restore", "newest"),
@@ -203,7 +190,7 @@ def test_going_back_takes_marks_or_a_flag(shared: Cluster, run: str, tmp_path: P
 
 def test_a_fresh_start_with_an_id_or_no_step_is_stopped(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
-    for number, words in (102, ("next",)), (103, (9, "--step", 5)):
+    for number, words in (102, ("next",)), (103, (9, "--step", 150)):
         job = BatchJob(shared, run, tmp_path, number, tasks=0)
         put = "put", run, *words, block(shared, "notes", b"notes")
         assert "second history" in job.call(*put, code=REFUSED)
@@ -283,7 +270,7 @@ def test_a_job_may_restore_before_it_marks(shared: Cluster, run: str, tmp_path: 
     job = BatchJob(shared, run, tmp_path, 102)
     job.restore(1)
     job.refused(200)
-    assert "older than its restart point" in job.refused(300, "--history", "trust")
+    assert "saved or read version 1" in job.refused(300, "--history", "trust")
     shared.run("mark", run, 2, "unfit")
     job.save(200)
 

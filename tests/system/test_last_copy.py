@@ -65,7 +65,7 @@ def test_rm_looks_at_each_version_that_the_run_would_fall_back_on(cluster: Clust
 
 def test_a_lost_version_takes_the_place_of_none_with_its_step(cluster: Cluster) -> None:
     put(cluster, "r", 1, MiB, "--step", 1000)
-    put(cluster, "r", 2, 2 * MiB, "--step", 1000, "--history", "branch")
+    put(cluster, "r", 2, 2 * MiB, "--step", 1000, "--history", "afresh")
     put(cluster, "r", 3, MiB, "--step", 1001)
     cluster.run("persist", "r", 3)
     cluster.run("evict", "r", 2)

@@ -43,21 +43,23 @@ def test_a_restart_does_not_return_to_the_abandoned_line(shared: Cluster, run: s
 
 def test_one_command_returns_to_an_abandoned_line(shared: Cluster, run: str, tmp_path: Path) -> None:
     go_back(shared, run, tmp_path)
-    shared.run("put", run, "next", "--base", 3, "--step", 100, "--history", "branch")
+    shared.run("put", run, "next", "--base", 3, "--step", 100, "--history", "branch", "--from", 3)
     assert [version for version, (_, abandoned) in line(shared, run).items() if abandoned] == [4, 5]
     assert shared.run("get", run, "restart", "state").out == b"101 100"
 
 
 def test_a_copy_continues_its_base_in_the_job_that_left_it(shared: Cluster, run: str, tmp_path: Path) -> None:
     job = go_back(shared, run, tmp_path)
-    job.call("put", run, "next", "--base", 3, "--step", 100, "--history", "branch")
+    put = "put", run, "next", "--base", 3, "--step", 100, "--history", "branch"
+    assert "--from" in job.call(*put, code=REFUSED)
+    job.call(*put, "--from", 3)
     assert line(shared, run)[6] == (3, False)
 
 
 def test_a_job_brings_back_the_line_that_an_unfit_fresh_start_left(shared: Cluster, run: str,
                                                                    tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(80, 100)
-    BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "branch"))
+    BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "afresh"))
     shared.run("mark", run, 3, "unfit")
     job = BatchJob(shared, run, tmp_path, 103)
     job.restore(2)
@@ -83,28 +85,28 @@ def test_a_mark_does_not_reach_a_branch_through_the_base_that_it_left(shared: Cl
     assert [(one["unfit"], one["base"]) for one in shared.json("ls", run)[3:]] == [(False, None), (False, 4)]
 
 
-def test_a_note_has_the_step_of_its_pruned_base(shared: Cluster, run: str, tmp_path: Path) -> None:
+def test_a_put_has_the_step_of_its_pruned_base(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100, 200)
-    shared.run("put", run, "next", "--base", "restart")
+    shared.run("put", run, 3, "--base", "restart", "--job", "a")
     shared.run("persist", run, 3)
     shared.run("rm", run, 2, "--yes")
-    assert "second history" in shared.run("put", run, "next", "--base", 1, code=REFUSED).err
+    assert "second history" in shared.run("put", run, 4, "--base", 1, code=REFUSED).err
     assert "(step 200)" in shared.run("put", run, 150, f"state={__file__}", "--step", 150, code=REFUSED).err
-    shared.run("put", run, "next", "--base", "restart")
+    shared.run("put", run, 4, "--base", "restart")
 
 
 def test_an_unfit_fresh_start_leaves_no_restart_point(shared: Cluster, run: str, tmp_path: Path) -> None:
     BatchJob(shared, run, tmp_path, 101).save(100)
-    BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "branch"))
+    BatchJob(shared, run, tmp_path, 102).save(10, flags=("--history", "afresh"))
     shared.run("mark", run, 2, "unfit")
     assert "unfit or abandoned" in shared.run("get", run, "restart", "state", code=REFUSED).err
 
 
 def test_plain_puts_abandon_nothing(shared: Cluster, run: str) -> None:
     for version in (1, 5):
-        shared.run("put", run, version, block(shared, "key", b"x"), "--step", 10 - version, "--job", "j")
+        shared.run("put", run, version, block(shared, "key", b"x"), "--step", version, "--job", "j")
     shared.run("mark", run, 5, "unfit")
-    shared.run("put", run, "next", "--base", 1)
+    shared.run("put", run, 6, "--base", 1)
     assert line(shared, run) == {1: (None, False), 5: (1, False), 6: (5, False)}
 
 
@@ -154,6 +156,6 @@ def test_an_unpersisted_version_on_an_evicted_base_is_listed_as_abandoned(start:
     cluster.run("evict", "r", 1)
     cluster.set_archive("damage_upload=1")
     cluster.run("put", "r", 2, block(cluster, "new", b"y"), "--step", 30, "--base", 1)
-    cluster.run("put", "r", 3, block(cluster, "new", b"z"), "--step", 20, "--history", "branch")
+    cluster.run("put", "r", 3, block(cluster, "new", b"z"), "--step", 20, "--history", "branch", "--from", 1)
     entry = cluster.json("ls", "r")[1]
     assert (entry["state"], entry["buffered"], entry["abandoned"]) == ("committed", False, True)

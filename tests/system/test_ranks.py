@@ -42,7 +42,7 @@ def test_signs_that_disagree_are_named(shared: Cluster, run: str, tmp_path: Path
     for command in refused:
         assert "SLURM_PROCID=1" in command.finish(INVALID).err and next(iter(other)) in command.err
     assert not (tmp_path / "out").exists()
-    under(shared, variables, "save", run, 2, tmp_path / "s", "--ranks", 1).finish()
+    under(shared, variables, "save", run, 2, tmp_path / "s", "--ranks", 1, "--from", 1).finish()
 
 
 @pytest.mark.parametrize("left", [OPEN_MPI | {"OMPI_COMM_WORLD_RANK": "5", "OMPI_COMM_WORLD_SIZE": "8"},

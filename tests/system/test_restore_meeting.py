@@ -314,7 +314,7 @@ def test_hosts_whose_first_ranks_get_all_folders_restore(shared: Cluster, run: s
 def test_a_first_rank_hears_from_the_others_before_a_take_over(shared: Cluster, run: str,
                                                                tmp_path: Path) -> None:
     save_under_mpirun(shared, run, [0, 1], tmp_path / "saved")
-    live = "put", run, "next", "--command", "k=echo", "--job", "live"
+    live = "put", run, "next", "--command", "k=echo", "--job", "live", "--history", "trust"
     shared.run(*live)
     restore = shared, "2", [0, 1, 0, 1], tmp_path / "new", "restore", "--take-over", run, 1
     assert under_mpirun(*restore, *BRIEFLY, absent=(2, 3)) == [REFUSED] * 2

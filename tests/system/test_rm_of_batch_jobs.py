@@ -19,6 +19,7 @@ class Site:
 
     def __init__(self, cluster: Cluster, run: str, top: Path, squeue: str):
         self.cluster, self.run = cluster, run
+        self.continuing: tuple[str, ...] = ()
         self.env = {"PATH": f"{top}:{os.environ['PATH']}", "SQUEUE_PARTITION": "debug"}
         for name, script in ("squeue", squeue), ("scontrol", "echo 'ClusterName    = lab'"):
             (top / name).write_text(f'#!/bin/sh\n[ -z "$SQUEUE_PARTITION" ] || exit 0\n{script}\n')
@@ -28,7 +29,8 @@ class Site:
         spawn(self.cluster, verb, self.run, *args, env=self.env | job).finish()
 
     def save(self, job: dict[str, str]) -> None:
-        self.call(job, "put", "next", block(self.cluster, "state", b"state"))
+        self.call(job, "put", "next", block(self.cluster, "state", b"state"), *self.continuing)
+        self.continuing = "--from", "newest"
 
     def remove(self, code: int, *flags: str, job: dict[str, str] | None = None) -> str:
         """On a busy machine, `rm` may first give up on a slow answer of Slurm's."""

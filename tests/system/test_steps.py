@@ -23,14 +23,15 @@ def test_commands_take_a_step(shared: Cluster, run: str, tmp_path: Path) -> None
         shared.run(command, run, "step:100")
     shared.run("mark", run, "step:100", "pinned")
     assert [entry["pinned"] for entry in shared.json("ls", run)] == [False, True, False]
-    assert shared.run("restore", run, "step:100", tmp_path / "state").text == "2\n"
+    assert shared.run("restore", run, "step:100", tmp_path / "state", "--look").text == "2\n"
     assert (tmp_path / "state/data").read_text() == "at 100"
     alone = ("--archive", shared.dir / "cluster.toml")
     assert shared.run("get", run, "step:100", "data", *alone).text == "at 100"
     assert shared.run("watch", run, "--after", "step:50", "--count", 2).text == "2\n3\n"
     assert shared.run("watch", run, "--after", "step:-9", "--count", 1, "--steps").text == "1 step:-5\n"
-    assert "second history" in shared.run("put", run, 9, "--base", "step:100", code=REFUSED).err
-    shared.run("put", run, 9, "--base", "step:100", "--history", "trust")
+    put = "put", run, 9, "--base", "step:100", "--job", "another"
+    assert "second history" in shared.run(*put, code=REFUSED).err
+    shared.run(*put, "--from", "step:200")
     assert shared.run("get", run, 9, "data").text == "at 100"
 
 

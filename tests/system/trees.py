@@ -104,10 +104,12 @@ def cairn(cluster: Cluster, *args: object, code: int | None = 0) -> Command:
 
 def on_hosts(cluster: Cluster, hosts: list[int], args: Callable[[int], list[Any]],
              code: int | None = 0) -> list[Command]:
-    """As srun would, starts rank R with args(R) on the host hosts[R]."""
+    """As srun would, starts rank R with args(R) on the host hosts[R]. It is a batch job of its own, so what
+    it writes continues the run only on its word."""
+    trust = ["--history", "trust"] * (args(0)[0] in ("put", "save") and "--history" not in args(0))
     step = {"SLURM_JOB_ID": str(random.getrandbits(48)), "SLURM_STEP_ID": "0",
             "SLURM_NTASKS": str(len(hosts))}
-    started = [spawn(cluster, *args(rank), env=step | {
+    started = [spawn(cluster, *args(rank), *trust, env=step | {
         "SLURM_PROCID": str(rank), "SLURMD_NODENAME": f"host-{host}",
         "SLURM_GTIDS": ",".join(str(other) for other, its in enumerate(hosts) if its == host),
         "SLURM_LOCALID": str(hosts[:rank].count(host))}) for rank, host in enumerate(hosts)]

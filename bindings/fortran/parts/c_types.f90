@@ -86,6 +86,7 @@ module cairn_c_types
     integer(c_size_t) :: agreed_count = 0
     type(c_ptr) :: agreed = c_null_ptr
     integer(c_int64_t) :: history = 0, allow_empty = 0, reuse = 0
+    type(c_ptr) :: from = c_null_ptr
   end type
 
   type, bind(c) :: c_write_stats

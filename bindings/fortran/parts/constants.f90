@@ -22,7 +22,8 @@ module cairn_constants
   integer, parameter :: cairn_order_c = 0, cairn_order_fortran = 1
 
   !> Values of `history`.
-  integer, parameter :: cairn_history_check = 0, cairn_history_trust = 1, cairn_history_branch = 2
+  integer, parameter :: cairn_history_check = 0, cairn_history_trust = 1, cairn_history_branch = 2, &
+    cairn_history_afresh = 3
 
   !> The most that a block's shape or an array has.
   integer, parameter :: cairn_dimensions = 8

@@ -39,7 +39,7 @@ contains
 
   !> Begins the job's next version, under an ID that the store gives to all its ranks.
   subroutine cairn_begin_next(run, transaction, me, step, time, base, attributes, agreed, deadline_ms, &
-    room_wait_ms, refuse_when_full, stat, errmsg, history, allow_empty, reuse)
+    room_wait_ms, refuse_when_full, stat, errmsg, history, allow_empty, reuse, from)
     type(cairn_run), intent(in) :: run
     type(cairn_transaction), intent(inout) :: transaction
     type(cairn_participant), intent(in), optional :: me
@@ -49,14 +49,14 @@ contains
     logical, intent(in), optional :: refuse_when_full
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
-    integer, intent(in), optional :: history  !< How a step follows the run's restart point.
+    integer, intent(in), optional :: history  !< How it follows the run's restart point.
     logical, intent(in), optional :: allow_empty
-    class(*), intent(in), optional :: reuse
+    class(*), intent(in), optional :: reuse, from
 
     call cairn_begin(run, transaction=transaction, me=me, step=step, time=time, base=base, &
       attributes=attributes, deadline_ms=deadline_ms, room_wait_ms=room_wait_ms, &
       refuse_when_full=refuse_when_full, stat=stat, errmsg=errmsg, agreed=agreed, history=history, &
-      allow_empty=allow_empty, reuse=reuse)
+      allow_empty=allow_empty, reuse=reuse, from=from)
   end subroutine
 
   subroutine cairn_transaction_id(transaction, id, stat, errmsg)
@@ -70,7 +70,7 @@ contains
 
   !> Without an ID, this is cairn_begin_next.
   subroutine cairn_begin(run, id, transaction, me, step, time, base, attributes, deadline_ms, room_wait_ms, &
-    refuse_when_full, stat, errmsg, agreed, history, allow_empty, reuse)
+    refuse_when_full, stat, errmsg, agreed, history, allow_empty, reuse, from)
     type(cairn_run), intent(in) :: run
     class(*), intent(in), optional :: id
     type(cairn_transaction), intent(inout) :: transaction
@@ -88,9 +88,10 @@ contains
     logical, intent(in), optional :: allow_empty  !< A version with no bytes may follow one that has some.
     !> Unchanged blocks refer to the bytes of up to this many of the job's last versions.
     class(*), intent(in), optional :: reuse
+    class(*), intent(in), optional :: from  !< The version that it continues, whatever the job has read.
     character(kind=c_char), allocatable, target :: job(:)
     type(attribute_holder), target :: held_attributes, held_agreed
-    integer(int64), target :: version, step_number, base_id
+    integer(int64), target :: version, step_number, base_id, from_id
     type(c_participant) :: participant
     type(c_write_options) :: options
     integer :: code
@@ -107,6 +108,8 @@ contains
     if (present(time)) options%time = c_loc(time)
     base_id = id_from(base, 'base', code)
     if (present(base)) options%base = c_loc(base_id)
+    from_id = id_from(from, 'from', code)
+    if (present(from)) options%from = c_loc(from_id)
     if (present(attributes)) &
       call hold_attributes(attributes, held_attributes, options%attribute_count, options%attributes)
     if (present(agreed)) call hold_attributes(agreed, held_agreed, options%agreed_count, options%agreed)

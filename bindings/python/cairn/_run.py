@@ -14,6 +14,8 @@ from ._values import (DTYPES, Advice, Box, Name, Participant, PruneReport, Reten
                       VersionInfo, version_info)
 from ._version import Version
 
+History = Literal["check", "trust", "branch", "afresh"]
+
 
 def _participant(me: Participant | mpi.Communicator) -> Participant:
     return me if isinstance(me, Participant) else mpi.participant(me)
@@ -32,16 +34,14 @@ class Run:
                    attributes: Mapping[str, str] | None = None, agreed: Mapping[str, str] | None = None,
                    deadline: float | None = 60, when_full: Literal["wait", "refuse"] = "wait",
                    room_wait: float | None = 3600, allow_empty: bool = False, reuse: int = 0,
-                   history: Literal["check", "trust", "branch"] = "check") -> Transaction:
+                   history: History = "check", from_: int | None = None) -> Transaction:
         """As begin, under an ID that the store gives to all ranks of the job. It is the transaction's `id`.
 
-        Several ranks must give the step, and those that differ never share a version. Raises Refused if a
-        step is below the restart point's, or the job has neither saved nor read that version. `history` is
-        "trust" if it has that state by other means, and "branch" to go back or start afresh on purpose.
+        Several ranks must give the step, and those that differ never share a version.
         """
         native = self._native.begin(None, _participant(me), deadline, when_full, room_wait,
                                     dict(attributes or {}), step, time, base, dict(agreed or {}), history,
-                                    bool(allow_empty), reuse)
+                                    bool(allow_empty), reuse, from_)
         return Transaction(native, self._family, self.name)
 
     def begin(self, version: int, me: Participant | mpi.Communicator = Participant(), *,
@@ -49,22 +49,25 @@ class Run:
               attributes: Mapping[str, str] | None = None, agreed: Mapping[str, str] | None = None,
               deadline: float | None = 60, when_full: Literal["wait", "refuse"] = "wait",
               room_wait: float | None = 3600, allow_empty: bool = False, reuse: int = 0,
-              history: Literal["check", "trust", "branch"] = "check") -> Transaction:
+              history: History = "check", from_: int | None = None) -> Transaction:
         """Opens this rank's part of a version. With a communicator as `me`, the call is collective.
 
-        The version has the blocks and boxes of `base` unless it puts or erases them. Rank 0's step, time and
-        attributes are kept. Ranks that give different values for a name in `agreed` abort the version.
+        The version has the blocks and boxes of `base` unless it puts or erases them. It has all ranks'
+        attributes. Ranks that give different values for a name in `agreed` abort the version.
         `deadline` is how long any rank may go without progress, and `room_wait` how long the version may wait
         for room in all. Raises Refused if the ID is not above the newest, or another job has the run.
         A version with no bytes is aborted if the newest fit one has some, unless `allow_empty` is true.
         With `reuse`, unchanged blocks refer to the bytes of up to that many of the job's last versions.
-        `history` is as in begin_next.
+
+        Also raises Refused if the job has not the restart point's state, as far as the store has seen, or the
+        step falls. `from_` names the version that this one continues. `history` is "trust" if the job has
+        that state by other means, "branch" to go back, and "afresh" to continue nothing.
         """
         if version is None:
             raise TypeError("the version must be an integer; begin_next has the store choose it")
         native = self._native.begin(version, _participant(me), deadline, when_full, room_wait,
                                     dict(attributes or {}), step, time, base, dict(agreed or {}), history,
-                                    bool(allow_empty), reuse)
+                                    bool(allow_empty), reuse, from_)
         return Transaction(native, self._family, self.name)
 
     def restart(self, me: Participant | mpi.Communicator = Participant()) -> Version | None:

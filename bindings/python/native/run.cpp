@@ -16,7 +16,8 @@ History to_history(py::handle given) {
   if (name == "check") return History::check;
   if (name == "trust") return History::trust;
   if (name == "branch") return History::branch;
-  fail(Errc::invalid, "history must be 'check', 'trust' or 'branch'");
+  if (name == "afresh") return History::afresh;
+  fail(Errc::invalid, "history must be 'check', 'trust', 'branch' or 'afresh'");
 }
 
 Attributes to_attributes(const py::dict& given) {
@@ -33,7 +34,7 @@ std::optional<bool> to_mark(py::handle given) {
 py::object begin(const RunHandle& self, py::handle id, py::handle who, py::handle deadline,
                  py::handle when_full, py::handle room_wait, const py::dict& attributes, py::handle step,
                  py::handle time, py::handle base, const py::dict& agreed, py::handle history,
-                 bool allow_empty, py::handle reuse) {
+                 bool allow_empty, py::handle reuse, py::handle from) {
   const auto version = id.is_none() ? std::nullopt : std::optional(to_version(id));
   const Participant me = to_participant(who);
   WriteOptions options{to_millis(deadline, "the deadline"), to_when_full(when_full),
@@ -46,6 +47,7 @@ py::object begin(const RunHandle& self, py::handle id, py::handle who, py::handl
   options.step = to_optional<std::int64_t>(step, "the step");
   if (!time.is_none()) options.time = to_real(time, "the time");
   options.base = to_optional<VersionId>(base, "the base");
+  options.from = to_optional<VersionId>(from, "from_");
   return wrap(self.use([&](const Run& run) {
     return version ? run.begin(*version, me, options) : run.begin_next(me, options);
   }));

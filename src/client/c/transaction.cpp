@@ -25,7 +25,8 @@ WriteOptions options_from(const cairn_write_options* options) {
   ours.step = optional_from(theirs.step);
   ours.time = optional_from(theirs.time);
   ours.base = optional_from(theirs.base);
-  if (theirs.history < CAIRN_HISTORY_CHECK || theirs.history > CAIRN_HISTORY_BRANCH)
+  ours.from = optional_from(theirs.from);
+  if (theirs.history < CAIRN_HISTORY_CHECK || theirs.history > CAIRN_HISTORY_AFRESH)
     fail(Errc::invalid, "history is {}, which is none of the CAIRN_HISTORY_ values", theirs.history);
   ours.history = static_cast<History>(theirs.history);
   ours.allow_empty = theirs.allow_empty != 0;

@@ -36,9 +36,11 @@ std::optional<Launch> find_launch();
 std::optional<Launch> find_launch(const std::vector<Process>& lineage);
 
 /// Names the batch job or allocation around this process, as in "SLURM_JOB_ID=77 SLURM_CLUSTER_NAME=lab". Its
-/// script and all its steps have the commit::same_origin, and a requeued job a new one. Empty if there is
-/// none. It can repeat, since a scheduler that is set up again counts its jobs afresh.
+/// script and all its steps have the same, and a requeued job another if commit::names_one_start. Empty if
+/// there is none. It can repeat, since a scheduler that is set up again counts its jobs afresh.
 std::string batch_job();
+/// See commit::Record::origin. `process` stands for the job where neither a token nor the scheduler does.
+std::string origin_with(const std::string& process);
 
 /// Gives a participant with no count of ranks the count 1. Throws Invalid if it may be one of several.
 Participant with_rank_count(Participant me);

@@ -57,7 +57,8 @@ std::string slurm_step(const Process& process) {
 bool in_slurm_step(const Process& process) { return !slurm_step(process).empty(); }
 
 /// A requeued job keeps its ID and numbers its steps afresh, and a Slurm that is set up again numbers its
-/// jobs afresh. The parts of a heterogeneous job share neither srun's port nor their start.
+/// jobs afresh. Before release 23.02 it gave no time of the start, and srun's port stands in for that. The
+/// parts of a heterogeneous step do not share the port, nor those of such a job their start.
 std::string slurm_token(const Process& process) {
   if (!in_slurm_step(process)) return "";
   std::string token = "slurm-" + slurm_step(process);
@@ -67,7 +68,7 @@ std::string slurm_token(const Process& process) {
   add("restart", "SLURM_RESTART_COUNT");
   if (!process.has("SLURM_HET_SIZE")) {
     add("start", "SLURM_JOB_START_TIME");
-    add("port", "SLURM_SRUN_COMM_PORT");
+    if (!process.has("SLURM_JOB_START_TIME")) add("port", "SLURM_SRUN_COMM_PORT");
   }
   return token;
 }
@@ -186,6 +187,11 @@ std::size_t generations(const Lineage& lineage, Test test) {
 
 /// Two for each generation, which leaves room to put Slurm's variables after those that it only passed on.
 std::size_t age_of(std::size_t generations) { return 2 * generations; }
+
+/// Whether the first is the slurmstepd that started the script of the second's job.
+bool runs_batch_script(const Process& daemon, const Process& of_job) {
+  return daemon.program.starts_with(fmt::format("slurmstepd: [{}.batch]", of_job.get("SLURM_JOB_ID")));
+}
 
 /// The title of the slurmstepd above a step says what no variable does.
 void drop_misleading_slurm_variables(Lineage& lineage) {
@@ -318,10 +324,6 @@ Lineage own_lineage() {
   while (lineage.back().parent > 0 && std::ranges::any_of(launchers, started_last))
     lineage.push_back(Process::with_id(lineage.back().parent));
   return lineage;
-}
-
-bool runs_batch_script(const Process& daemon, const Process& of_job) {
-  return daemon.program.starts_with(fmt::format("slurmstepd: [{}.batch]", of_job.get("SLURM_JOB_ID")));
 }
 
 std::vector<Sign> known_signs(Lineage lineage) {

@@ -23,9 +23,6 @@ struct Sign : Launch {
   std::optional<std::uint32_t> local_rank;
 };
 
-/// Whether the first is the slurmstepd that started the script of the second's job.
-bool runs_batch_script(const Process& daemon, const Process& of_job);
-
 /// Throws Invalid if a variable that should be a number is not.
 std::vector<Sign> known_signs(Lineage lineage);
 

@@ -54,7 +54,6 @@ Writer::Writer(Turn turn, Context& context, commit::Report& report, VersionId ve
     base_.emplace(context, run_, *options.base, context.patience());
     erasures_.emplace();
   }
-  if (me.rank != 0) report.writing->options.attributes.clear();
   seat_.emplace(context.home, std::move(report), [stop = stop_] { stop.request_stop(); });
   gauge_ = seat_->gauge();
   const commit::Verdict admitted = seat_->admission(context.options.timeout);

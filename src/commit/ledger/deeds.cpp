@@ -70,11 +70,12 @@ std::vector<Deed> deeds_of_batch_jobs(const Ledger& ledger, const std::string& n
     if (const Record* record = committed_as(ledger, run, tried->first)) add(saving_of(*record));
   }
   add({"claimed", {}, "", run.record.holder});
-  const auto add_reader = [&](const Start& start) {
-    add({"read", {}, "", {.user = start.user, .batch_job = batch_job_in(start.origin), .job = start.job}});
-  };
-  std::ranges::for_each(run.starts | std::views::reverse, add_reader);
-  std::ranges::for_each(run.more_starts | std::views::values | std::views::take(Deed::most_kept), add_reader);
+  std::multimap<std::uint64_t, const Reads*, std::greater<>> readers;
+  for (const Reads& reads : run.reads | std::views::values) {
+    if (is_batch_job(reads.origin)) readers.emplace(reads.order, &reads);
+  }
+  for (const Reads* reads : readers | std::views::values | std::views::take(3 * Deed::most_kept))
+    add({"read", {}, "", {.user = reads->user, .batch_job = reads->origin, .job = reads->job}});
   return deeds;
 }
 

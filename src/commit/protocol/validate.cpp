@@ -20,6 +20,8 @@ void check_writing(const Writing& writing) {
   if (writing.options.deadline <= 0ms) fail(Errc::invalid, "the deadline must be above zero");
   if (writing.options.base && writing.options.reuse > 0)
     fail(Errc::invalid, "a version cannot have both a base and the option reuse");
+  if (writing.options.from && writing.options.history == History::afresh)
+    fail(Errc::invalid, "a version that starts afresh continues none, so it cannot have the option from");
   std::size_t bytes = 0;
   for (const auto& [name, value] : writing.options.attributes) bytes += name.size() + value.size();
   std::size_t agreed_bytes = 0;

@@ -14,6 +14,9 @@ void check(const Retention& rule);
 /// "keep the last 3, every 100", for the log.
 std::string describe(const std::optional<Retention>& rule);
 
+/// Adds to `kept` what `--keep-last` keeps of those versions.
+void keep_last(const Ledger& ledger, const Ledger::Run& run, std::uint64_t count,
+               const std::function<bool(VersionId)>& among, std::set<VersionId>& kept);
 /// Why no prune may take that readable version, if none may.
 std::optional<std::string> why_spared(const Ledger& ledger, const Record& record);
 /// For a persisted version. It asks nothing more. `expired` is as in the record.

@@ -65,10 +65,13 @@ _Static_assert(AT(struct_size, 0, 8) && AT(rank, 8, 4) && AT(ranks, 12, 4) && AT
 _Static_assert(AT(struct_size, 0, 8) && AT(step, 8, 8) && AT(time, 16, 8) && AT(base, 24, 8) &&
                    AT(attribute_count, 32, 8) && AT(attributes, 40, 8) && AT(deadline_ms, 48, 8) &&
                    AT(room_wait_ms, 56, 8) && AT(refuse_when_full, 64, 8) && AT(agreed_count, 72, 8) &&
-                   AT(agreed, 80, 8) && AT(history, 88, 8) && AT(allow_empty, 96, 8) && AT(reuse, 104, 8),
+                   AT(agreed, 80, 8) && AT(history, 88, 8) && AT(allow_empty, 96, 8) && AT(reuse, 104, 8) &&
+                   AT(from, 112, 8),
                "");
 _Static_assert(CAIRN_TO_HOST == 0 && CAIRN_TO_DEVICE == 1, "");
-_Static_assert(CAIRN_HISTORY_CHECK == 0 && CAIRN_HISTORY_TRUST == 1 && CAIRN_HISTORY_BRANCH == 2, "");
+_Static_assert(CAIRN_HISTORY_CHECK == 0 && CAIRN_HISTORY_TRUST == 1 && CAIRN_HISTORY_BRANCH == 2 &&
+                   CAIRN_HISTORY_AFRESH == 3,
+               "");
 #undef T
 #define T cairn_write_stats
 _Static_assert(AT(struct_size, 0, 8) && AT(bytes, 8, 8) && AT(stored_bytes, 16, 8) &&

@@ -49,6 +49,8 @@ TEST_F(Removal, WhatAStoreHasOpenedOfADeletedRunDoesNotContinueTheNewOne) {
   EXPECT_TRUE(read.code() == cairn::Errc::not_found || read.value() == noise(500, 1000));
 
   EXPECT_EQ(read_words(run.open(1), "state"), noise(10, 1000));
+  EXPECT_THROW(save_step(run, 20), cairn::Refused);  // It may still have the old one's state.
+  ASSERT_TRUE(run.restart({0, 1, "reader", 0, true}));
   save_step(run, 20);
 }
 

@@ -1,0 +1,90 @@
+# The store never chooses a parent
+
+## The problem
+
+Up to 0.6.0 the store worked out which version a save continues. It ranked a job's reads, dated them, knew folders by a digest of their paths, fell back on
+steps and bases, and found a batch script among a command's ancestors. Retention then spared whatever a wrong guess would have cost. Each patch
+([the seven rules](history-rules.md), and nine files in `bugs/`) left a script whose requests equal those of a correct one. Eight such bugs were listed, two of them losses.
+In 90 random scripts of two jobs, 0.6.0 gave 139 wrong parents.
+
+The cause is one: the store sees what a job reads, and never which read became its state.
+
+## The rule
+
+A job's sources are its last save and all that it has restored since, or else what it has read. A save passes only if every source is the restart point, so no choice is left.
+Otherwise the job says what it means: `--from`, `--look`, `--note`, `trust`, `branch` or `afresh`. [The guide](../docs/guides/going-back.md#one-history) has it in full.
+
+| Bug | What had been inferred | Now |
+|---|---|---|
+| A fresh start in a run without steps | That a stepless save needs no proof | It needs a source |
+| A requeued PBS job's ranks | That an origin with no mark matches any start | Only an origin that names one start ties tokens together |
+| A first job undoes a rewind | That a restore outranks the abandoned save | Both are sources |
+| A renamed folder | That a path is a folder | Every restore is a source |
+| A stepless `put`, and a note before a save | That a `put` on a base is a note, and a note a state | `--note` says so, and is no source |
+| A branch after several reads | Their rank | `--from` |
+| Ranks that nothing marks | That a lone `put` is whole, unless ssh or an overlap shows otherwise | It gives its count |
+
+## Options
+
+Only a trial patch and the final design were built. The others were judged on cases.
+
+| Option | Outcome |
+|---|---|
+| A stamp in the folder | It survives `rm -rf out/*`, and so blesses a fresh start. It fails `put`, read-only folders and a folder for each checkpoint, and goes stale after an unknown outcome |
+| Epochs that rise with each rewind | They miss fresh starts and wrong branches |
+| `--from` always | Exact, but it rewrites every script |
+| Counting every `get` | Readers in the allocation would stop the solver |
+| The trial: the rule, and a variable that each script exports to name itself | No wrong parent in the 90 scripts, whose refusals of correct saves rose from 7 to 178. Of 23 correct scripts it refused 9 until each got a flag, and every shell script needed the variable |
+| The rule, with what follows below | Chosen |
+
+## Refusing less without guessing
+
+**A command with no token belongs to the process that started it,** named by boot, namespace, ID and start time. The plain parent was not enough:
+
+- Bash forks for `$(...)`, pipes and parentheses. The kernel flags a process that has forked and not exec'd, so such a parent stands for its shell.
+- `timeout` and `time` stay as parents. One whose arguments end with the command's own is a wrapper. Comparing them as one string was wrong, as it took `sh -c` for one.
+- An orphan would belong to init, with all other orphans. A child is in its parent's session or leads its own, so any other parent has adopted it.
+- Bash turns into the last command of `-c`, and `exec` does so anywhere. Taking every process that has had children for a script fails for `(ls; cairn save)` and for shims. So such a command asks the store whether its own process is known as a job.
+
+**A source with a higher step than the save's is ruled out,** since steps do not fall. So a job that has saved step 300, and restores 100, saves 150 with no `--from`.
+An equal step stays in doubt: a job may save its state twice.
+
+**An own ID outside a batch job** stands for `trust` until the run has gone back, and then an older save of the same script does not count either.
+A script that mixes lone `put`s with launches under other tokens would otherwise be refused, and the store sees the same in it as in two rival scripts.
+
+**A job's own `rewind` does not reset its sources.** That was considered, as it would save a flag in a shell. But a loop in the background of that shell is the same job, and one restore for a plot would let it undo the rewind.
+
+**Slurm before 23.02 cannot be tied together after a requeue.** A first start inherits the count of the job that submitted it, and no variable of a task tells the starts apart. Step numbers start again, but a fresh start can pass the old ones. Such scripts give a token.
+
+**A note is a copy with further keys.** It reuses all that a `rewind`'s copy has: it is no job's save, it stands for its original, and they count once among the last versions. It may not replace a key, or it would be the stepless `put` again.
+
+## What the rule still accepts
+
+- A job that reads the restart point and then ignores it, unless its step falls. In the trial's scripts, 35 such fresh starts passed, as on 0.6.0.
+- An older state that is fetched by `get` or `open` in mid-run.
+- Two solvers that share one job and one run.
+- A false `--from` or `trust`, or a token that is used again after a requeue.
+- A fresh start outside batch jobs whose own IDs come from a clock.
+- A job whose sources are the restart point and a later unfit version continues the restart point. That is the way to redo a step, and it abandons nothing fit.
+
+A refusal comes at the save, after the work. So the upgrade notes matter, and the message names the flag.
+
+## The upgrade
+
+Recorded reads are converted as the catalog is loaded: each that no later save of its job has outdated becomes a source. A restore into another folder, which 0.6.0 took for a look, now counts.
+What `streak` and `other_sources` spared is pinned once, with a line in `cairn log`. Keeping the two computations would have kept the guesses in every prune for ever, with no way for the owner to end them.
+
+## The model test
+
+`tests/system/test_history_model.py` plays 40 random moves of two jobs, which are batch jobs, scripts with a token, or shells with none. The model predicts each exit code and parent.
+It also knows which state each job truly holds, and demands that an accepted save continues it, and that `--from` then goes on.
+
+In the trial, two ranks of one save once exited differently, and 39 reruns passed. Its output was not kept, and it has not come again in 160 scripts on a loaded machine.
+Reading found one way, which a unit test now reproduces. Each rank waited half a second for news that the run's last command had exited, and was then refused. If the news came between two ranks' refusals,
+the first exited 7, and the second opened the version and exited 4 at its deadline. A command with no open version is now waited for ten seconds. That this was the trial's failure is likely, and not proven.
+
+## Two single bugs
+
+**Only rank 0's attributes were kept.** Now every rank's are, and the lowest rank's value where several give a name. Aborting on a difference would break programs that give each rank's host name, as the manual allowed.
+
+**Slurm 26.05 split a heterogeneous step.** The token held `srun`'s port, unless a daemon's title showed that the step had parts, and that title has changed. The port only stands in for the job's start time, so it is left out wherever Slurm gives that. This is imitated from Slurm's variables, and was not run on 26.05.

@@ -1,0 +1,20 @@
+// A command that no token or scheduler ties to others belongs to the process that started it.
+#pragma once
+
+#include <string>
+
+namespace cairn::client {
+
+/// Each text names one process, and no other on any host at any time.
+struct Starter {
+  /// Empty if it has ended, or /proc hides it. A subshell stands for its shell, and a wrapper such as
+  /// `timeout` for whoever started that.
+  std::string name;
+  /// A shell may turn into its last command. If this command's process has run others before, this names it.
+  std::string former_self;
+};
+
+/// It is found at the first call, which should come before the command starts any child.
+const Starter& starter();
+
+}  // namespace cairn::client

@@ -1,0 +1,167 @@
+"""The store never chooses a parent: all that a save's job may continue must be the restart point."""
+
+import json
+import shlex
+from pathlib import Path
+
+import pytest
+from faults.cluster import BIN, Cluster, Command
+from support import ABORTED, INVALID, REFUSED, block, info, start_rank
+from test_history import BatchJob, steps
+from test_processes import under
+from trees import write
+
+
+def script(cluster: Cluster, top: Path, text: str, code: int = 0, **variables: str) -> Command:
+    (top / "script").write_text(text)
+    env = cluster.env | {"PATH": f"{BIN}:{cluster.env['PATH']}"} | variables
+    return Command(["bash", "-e", str(top / "script")], env).finish(code)
+
+
+@pytest.mark.parametrize("tokens", [True, False])
+def test_a_fresh_start_is_refused_in_a_run_without_steps(shared: Cluster, run: str, tmp_path: Path,
+                                                         tokens: bool) -> None:
+    def put(state: str) -> str:
+        return f"cairn put {run} next --command 'x=printf {state}' {f'--job {state}' * tokens}"
+
+    script(shared, tmp_path, f"{put('real')}\n{put('real')}\n")
+    assert "--history trust" in script(shared, tmp_path, put("fresh"), REFUSED).err
+    assert shared.run("get", run, "restart", "x").out == b"real" and len(shared.json("ls", run)) == 2
+    script(shared, tmp_path, put("fresh") + " --history afresh")
+    assert [entry["abandoned"] for entry in shared.json("ls", run)] == [True, True, False]
+
+
+@pytest.mark.parametrize("form",
+                         ["{}", "id=$({}; exit)", "(cd /; ls; {}) | cat", "timeout 600 nice {}",
+                          "{} &\nwait $!", "setsid --wait {}", "exec {}", "exec timeout 600 {}"])
+def test_a_command_belongs_to_the_script_that_started_it(shared: Cluster, run: str, tmp_path: Path,
+                                                         form: str) -> None:
+    folder = write(tmp_path / "state", {"x": b"x"})
+    save = form.format(f"cairn save {run} next {folder}")
+    shared.run("save", run, "next", folder)
+    if "exec" not in form:  # A script that turns into its only command has started none.
+        script(shared, tmp_path, f"set -o pipefail; {save}", REFUSED)
+    script(shared, tmp_path, f"set -o pipefail; cairn restore {run} restart {folder}; {save}")
+    assert "saved or read version 1" in shared.run("save", run, "next", folder, code=REFUSED).err
+
+
+def test_an_orphan_does_not_belong_to_whoever_adopts_it(shared: Cluster, run: str, tmp_path: Path) -> None:
+    save = f"exec cairn save {run} next {write(tmp_path / 'state', {'x': b'x'})}"
+    orphan = f"(while [ -e /proc/$$ ]; do sleep 0.1; done; {save}) &"
+    said = [script(shared, tmp_path, f"setsid --wait bash -c {shlex.quote(orphan)} | cat") for _ in range(2)]
+    assert said[0].text == "1\n" and "second history" in said[1].err
+
+
+@pytest.mark.parametrize("batch",
+                         [{"PBS_JOBID": "101.server"}, {"LSB_JOBID": "101"},
+                          {"SLURM_JOB_ID": "101", "SLURM_RESTART_COUNT": "1"}])
+def test_where_starts_are_not_counted_a_token_is_the_job(shared: Cluster, run: str,
+                                                         batch: dict[str, str]) -> None:
+    def launch(job: str, step: int) -> set[int]:
+        ranks = [under(shared, batch | {"PMI_RANK": str(rank), "PMI_SIZE": "2"}, "put", run, "next",
+                       block(shared, f"part-{rank}",
+                             job.encode()), "--step", step, "--job", job) for rank in (0, 1)]
+        return {rank.finish(None).code for rank in ranks}
+
+    assert launch("real", 100) == {0}
+    assert launch("fresh", 100) == launch("fresh", 200) == {REFUSED}
+    assert launch("real", 200) == {0}
+
+
+def test_a_first_job_that_plots_does_not_undo_a_rewind(shared: Cluster, run: str, tmp_path: Path) -> None:
+    job = BatchJob(shared, run, tmp_path, 101)
+    job.save(100, 200, 300)
+    shared.run("rewind", run, "step:100")
+    job.call("restore", run, "newest", tmp_path / "plot")
+    assert "--from 4" in job.refused(400)
+    assert steps(shared, run) == [100, 200, 300, 100]
+    job.call("restore", run, "restart", job.folder, "--take-over")
+    job.save(400)
+
+
+@pytest.mark.parametrize("token", [("--job", "second"), ()])
+def test_a_renamed_folder_hides_no_older_step(shared: Cluster, run: str, tmp_path: Path,
+                                              token: tuple[str, ...]) -> None:
+    for step in 100, 200:
+        shared.run("save", run, step, write(tmp_path / "out", {"x": 10}), "--step", step, "--job", "first")
+    shared.run("restore", run, 100, tmp_path / "part", *token)
+    save = "save", run, 300, (tmp_path / "part").rename(tmp_path / "state"), "--step", 300, *token
+    assert "--history branch" in shared.run(*save, code=REFUSED).err
+    shared.run(*save, "--history", "branch")
+    assert info(shared, run, 300)["parent"] == 100
+
+
+def test_neither_a_put_nor_a_note_undoes_a_rewind(shared: Cluster, run: str, tmp_path: Path) -> None:
+    BatchJob(shared, run, tmp_path, 101).save(100, 200, 300)
+    job = BatchJob(shared, run, tmp_path, 102, tasks=0)
+    job.restore()
+    shared.run("rewind", run, "step:100")
+    state = f"state={job.folder}/state"
+    for version in 400, "next":
+        job.call("put", run, version, state, "--base", "restart", code=REFUSED)
+    assert "only adds keys" in job.call("put", run, "next", state, "--note", code=INVALID)
+    job.call("put", run, "next", block(shared, "note", b"note"), "--note")
+    job.refused(400)
+    assert [shared.run("get", run, "restart", key).out for key in ("state", "note")] == [b"101 100", b"note"]
+
+
+def test_a_note_stops_no_job(shared: Cluster, run: str, tmp_path: Path) -> None:
+    job = BatchJob(shared, run, tmp_path, 101)
+    job.save(100, flags=("--time", 0.5, "--attr", "a=1"))
+    note = "put", run, "next", block(shared, "plot", b"plot")
+    assert "--note" in shared.run(*note, "--base", "restart", code=REFUSED).err
+    shared.run(*note, "--note", "--step", 5, code=INVALID)
+    shared.run(*note, "--note", "--attr", "b=2")
+    noted = info(shared, run, 2)
+    assert (noted["step"], noted["time"], noted["attributes"]["a"], noted["attributes"]["b"]) == (100, 0.5,
+                                                                                                  "1", "2")
+    job.save(200)
+    assert [entry["parent"] for entry in shared.json("ls", run) if not entry["abandoned"]] == [None, 1, 2]
+
+
+@pytest.mark.parametrize("order", [(200, 100), (100, 200)])
+@pytest.mark.parametrize("looks", [False, True])
+def test_a_branch_does_not_follow_the_last_read(shared: Cluster, run: str, tmp_path: Path,
+                                                order: tuple[int, int], looks: bool) -> None:
+    BatchJob(shared, run, tmp_path, 101).save(100, 200, 300)
+    job = BatchJob(shared, run, tmp_path, 102)
+    for step in order:
+        job.call("restore", run, f"step:{step}", tmp_path / str(step), *["--look"] * (looks and step == 100))
+    if not looks:
+        assert "--from" in job.refused(250, "--history", "branch")
+    job.save(250, flags=("--history", "branch", *("--from", "step:200") * (not looks)))
+    assert [entry["abandoned"] for entry in shared.json("ls", run)] == [False, False, True, False]
+
+
+def test_flags_that_contradict_each_other(shared: Cluster, run: str, tmp_path: Path) -> None:
+    shared.run("save", run, 1, write(tmp_path, {"x": 10}))
+    shared.run("save", run, 2, tmp_path, "--from", 1, "--history", "afresh", code=INVALID)
+    assert "no earlier version 7" in shared.run("save", run, 2, tmp_path, "--from", 7, code=REFUSED).err
+    shared.run("restore", run, 1, tmp_path, "--look", "--take-over", code=INVALID)
+
+
+def test_a_batch_job_that_only_looks_keeps_rm_off(shared: Cluster, run: str, tmp_path: Path) -> None:
+    shared.run("save", run, 1, write(tmp_path, {"x": 10}))
+    under(shared, {"PBS_JOBID": "7.server"}, "restore", run, "restart", tmp_path, "--look").finish()
+    assert "7.server" in shared.run("rm", run, "--all", "--yes", code=REFUSED).err
+
+
+def test_the_labels_of_all_ranks_are_kept(shared: Cluster, run: str) -> None:
+    labels = [("--attr", "both=0"), ("--attr", "both=1", "--attr", "seed=42", "--time", 2.5, "--step", 7)]
+    for rank in [start_rank(shared, run, 1, rank, 2, *labels[rank]) for rank in (1, 0)]:
+        rank.finish()
+    saved = info(shared, run, 1)
+    assert (saved["attributes"], saved["time"], saved["step"]) == ({"both": "0", "seed": "42"}, 2.5, 7)
+    for rank in [start_rank(shared, run, 2, rank, 2, "--step", 8, "--attr",
+                            f"{rank}={'x' * 3000}") for rank in (0, 1)]:
+        assert "attributes have over" in rank.finish(ABORTED).err
+
+
+def test_the_parts_of_a_heterogeneous_step_are_one_job(shared: Cluster, run: str, tmp_path: Path) -> None:
+    """From Slurm 26.05 on, only srun's port tells them apart."""
+    step = {"SLURM_JOB_ID": "7", "SLURM_STEP_ID": "0", "SLURM_STEP_NUM_TASKS": "2",
+            "SLURM_JOB_START_TIME": "1800000000"}
+    parts = [under(shared, step | {"SLURM_PROCID": part, "SLURM_SRUN_COMM_PORT": f"4000{part}"}, "put", run,
+                   "next",
+                   block(shared, part, b"part"), "--step", 1, "--json") for part in "01"]
+    assert {json.loads(part.finish().out)["version"] for part in parts} == {1}
