@@ -69,6 +69,8 @@ The model takes an election's promises as one step, has fixed seats, and has no 
 
 ## The rules in full, as of 0.5.0
 
+[A lease](one-holder.md) has since replaced the members' looks at the archive, and the rule that the later of two recoveries counts.
+
 Each catalog of a cluster is an *incarnation*. Ballots order by incarnation first, and records of a lower one count as empty; they stay in
 `catalog/retired-N.db` until you delete them. Node 0 founds the first on the first five nodes, once they all answer, no node has records, and the archive is unused. Its first election also takes all of them.
 

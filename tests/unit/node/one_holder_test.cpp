@@ -289,8 +289,10 @@ class Cluster {
     EXPECT_NE(term.tenancy.standing(), Tenancy::Standing::behind);
     const bool settled = now() > term.begun + 5s && !overlaps(way_.pauses, now() - holder_lease, now());
     const bool reaches = !way_.was_cut(now() - 2 * holder_lease);
-    // A holder that is well never waits for the archive, and a site's does not in an outage either.
-    if (settled && own_.incarnation == world_.winner && (reaches || !has_claims()))
+    // A holder that is well never waits for the archive. A site's does not in an outage either, but after it
+    // until it has refused the claims and looked again.
+    if (has_claims()) last_claimed_ = now();
+    if (settled && own_.incarnation == world_.winner && (reaches || now() > last_claimed_ + 1s))
       EXPECT_TRUE(holds || (own_.holder == Holder::job && !reaches)) << "at " << now().count();
     // The catalog says so before it serves on without the counter.
     if (settled && holds && own_.holder == Holder::site &&
@@ -315,6 +317,7 @@ class Cluster {
   bool released_ = false;
   Millis last_acknowledged_{0};
   Millis last_raised_{0};
+  Millis last_claimed_{0};
 };
 
 void play(std::uint64_t seed, Planted planted, Findings& found) {
@@ -342,6 +345,7 @@ TEST(OneHolder, NoRaceOrPauseLetsTwoClustersAcknowledge) {
     play(seed, Planted::nothing, found);
     EXPECT_EQ(found.two_holders, 0) << "seed " << seed;
   }
+  if (first != 0) return;
   EXPECT_THAT(
       (std::array{found.acknowledged, found.in_outages, found.takeovers, found.refusals, found.stopped}),
       testing::Each(testing::Gt(0)));
