@@ -8,7 +8,7 @@ Catalog::Catalog(const ClusterConfig& config, const AddressBook& book, NodeId se
       self_(self),
       network_(network),
       ask_archive_(std::move(ask_archive)),
-      replica_(self, config.nodes.at(self).folder, router),
+      replica_(config, self, router),
       node_check_(std::make_shared<NodeCheck>(book.configured(), config.name)),
       proposer_(self, config.replace_after, {}, config.job ? config.job->incarnation : 1) {}
 
@@ -72,6 +72,7 @@ void Catalog::tick(Millis elapsed) {
   feed([&] {
     proposer_.withdraw(
         withdrawn_ || (Clock::now() < stepped_back_until_ && replica_.times_called() == calls_at_step_back_));
+    proposer_.set_date(std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch()));
     proposer_.tick(elapsed, book_.read());
     if (proposer_.status().problem.empty()) archive_trouble_.clear();
     const auto question = asking_archive_ ? std::nullopt : proposer_.take_archive_question();

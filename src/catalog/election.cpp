@@ -3,6 +3,15 @@
 #include <algorithm>
 
 namespace cairn::catalog {
+namespace {
+
+bool in_every_quorum(const Seats& seats, const Replies& replies, const auto& test) {
+  const auto passes = [&](NodeId node) { return replies.contains(node) && test(replies.at(node)); };
+  return seats.each_set(
+      [&](const Nodes& set) { return std::ranges::count_if(set, passes) + quorum > set.size(); });
+}
+
+}  // namespace
 
 bool supersedes(const Durable& state, const Head& head) {
   return state.note.stamp > head.stamp || state.promised.incarnation > head.incarnation();
@@ -38,13 +47,17 @@ Votes count_votes(const Head& own, const Replies& replies) {
   return own.exists() && own.seats.each_set(all_but_one) ? Votes::cold : Votes::too_few;
 }
 
-bool is_witnessed(const Head& own, const Replies& replies) {
-  const auto steady = [&](NodeId node) {
-    const auto reply = replies.find(node);
-    return reply != replies.end() && reply->second.steady;
+bool stayed_up(const Head& own, const Replies& replies) {
+  return in_every_quorum(own.seats, replies, [](const Reply& reply) { return reply.steady; });
+}
+
+Doubt doubt_of(const Head& head, const Replies& promises) {
+  const auto vouches = [&](const Reply& reply) {
+    return reply.remembered && *reply.remembered <= head.stamp;
   };
-  return own.seats.each_set(
-      [&](const Nodes& set) { return std::ranges::count_if(set, steady) + quorum > set.size(); });
+  if (head.is_first() || in_every_quorum(head.seats, promises, vouches)) return head.doubt;
+  const auto disproves = [&](const auto& promise) { return promise.second.remembered > head.stamp; };
+  return std::max(head.doubt, std::ranges::any_of(promises, disproves) ? Doubt::older : Doubt::unvouched);
 }
 
 Election::Election(const Nodes& nodes, Calls& calls) : polled_(nodes.size()) {
@@ -78,10 +91,12 @@ void Election::ignore_promised(Incarnation incarnation) {
                 [&](const auto& answer) { return answer.second.state.promised.recovery > incarnation; });
 }
 
-void Election::ask_promises(Incarnation incarnation, bool fetch_history, Calls& calls) {
+void Election::ask_promises(Incarnation incarnation, bool fetch_history, Calls& calls,
+                            std::uint64_t least_number) {
   Ballot highest{incarnation};
-  for (const auto& [node, answer] : answers_) highest = std::max(highest, answer.state.promised);
-  ballot_ = {incarnation, highest.number + 1};
+  for (const auto& [node, answer] : answers_)
+    highest = std::max({highest, answer.state.promised, answer.remembered.value_or(Stamp{}).ballot});
+  ballot_ = {incarnation, std::max(highest.number + 1, least_number)};
   awaited_.clear();
   for (const auto& [node, answer] : answers_) {
     if (!answer.granted) continue;

@@ -16,9 +16,10 @@ enum class Votes : std::uint8_t {
 
 /// Whether these replies let a candidate adopt its own state.
 Votes count_votes(const Head& own, const Replies& replies);
-/// Whether every quorum has a member that is steady by these replies. If not, several old disks could hide a
-/// write.
-bool is_witnessed(const Head& own, const Replies& replies);
+/// Whether every quorum has a member that is steady by these replies, so that the catalog has not been down.
+bool stayed_up(const Head& own, const Replies& replies);
+/// A state is free of doubt if every quorum has a member whose host remembers no later one.
+Doubt doubt_of(const Head& head, const Replies& promises);
 /// Whether the node knows of an acknowledged state above that one, or of a later incarnation.
 bool supersedes(const Durable& state, const Head& head);
 
@@ -30,7 +31,8 @@ class Election {
   /// Returns whether this is a promise that was granted. No reply means that the call failed.
   bool receive(NodeId node, Ticket ticket, const std::optional<Reply>& reply);
   /// Ends the poll, and asks those that granted it to promise a ballot above all that they know.
-  void ask_promises(Incarnation incarnation, bool fetch_history, Calls& calls);
+  void ask_promises(Incarnation incarnation, bool fetch_history, Calls& calls,
+                    std::uint64_t least_number = 0);
 
   /// Takes no more answers to the poll.
   void close_poll() { awaited_.clear(); }

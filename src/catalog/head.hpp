@@ -48,6 +48,13 @@ struct Seats {
   bool operator==(const Seats&) const = default;
 };
 
+/// Whether disks that were put back may have taken acknowledged writes from a state.
+enum class Doubt : std::uint8_t {
+  none,
+  unvouched,  ///< Too few members' hosts remember what they had stored.
+  older,      ///< Besides, one remembers a later state.
+};
+
 /// A state of the catalog, but for its records.
 struct Head {
   Stamp stamp;
@@ -55,10 +62,13 @@ struct Head {
   Term term = 0;
   std::optional<NodeId> coordinator;  ///< Who claimed that term.
   Stamp adopted;                      ///< The state that a recovery made this incarnation's first from.
+  Doubt doubt = Doubt::none;  ///< An election finds it. Later states inherit it, until a write ends it.
 
   Incarnation incarnation() const { return stamp.ballot.incarnation; }
   bool exists() const { return incarnation() != 0; }
   bool is_first() const { return exists() && stamp == Stamp{{incarnation()}}; }
+  /// A first state may be given to a node at any time, so it shows nothing of what else there is.
+  bool is_sure() const { return doubt == Doubt::none && !is_first(); }
   bool operator==(const Head&) const = default;
 };
 

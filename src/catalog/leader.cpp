@@ -6,7 +6,7 @@
 
 namespace cairn::catalog {
 
-Leader::Leader(NodeId self, const Reply& own, Sizes sizes)
+Leader::Leader(NodeId self, const Reply& own, Doubt doubt, Sizes sizes)
     : self_(self),
       own_life_(own.life),
       sizes_(sizes),
@@ -15,6 +15,7 @@ Leader::Leader(NodeId self, const Reply& own, Sizes sizes)
       history_(sizes.history_bytes) {
   ++head_.term;
   head_.coordinator = self;
+  head_.doubt = doubt;
   for (const Write& write : own.history) history_.add(write);
 }
 
@@ -52,6 +53,7 @@ void Leader::admit(NodeId node, const Reply& promise, Millis now) {
 void Leader::write(Stamp stamp, Seats seats, std::vector<Change> changes) {
   const Stamp previous = std::exchange(head_.stamp, stamp);
   head_.seats = std::move(seats);
+  if (std::ranges::count(changes, end_of_doubt().key, &Change::key) > 0) head_.doubt = Doubt::none;
   history_.add({previous, head_, std::move(changes)});
 }
 

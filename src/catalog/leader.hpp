@@ -10,7 +10,7 @@ namespace cairn::catalog {
 class Leader {
  public:
   /// `own` is this node's promise in the election that it won, with its history.
-  Leader(NodeId self, const Reply& own, Sizes sizes);
+  Leader(NodeId self, const Reply& own, Doubt doubt, Sizes sizes);
 
   /// Begins a ballot that was won with head(), and writes once in it.
   void enter(const Ballot& ballot);

@@ -90,8 +90,9 @@ struct Reply {
   bool proven = false;  ///< It has stored a write or a note in this life, so an old disk no longer matters.
   std::optional<Heard> heard;
   std::optional<CopyPosition> copied;
-  Page page;                   ///< For Read. It is of the state `state.head`.
-  std::vector<Write> history;  ///< For a Promise that asked.
+  Page page;                        ///< For Read. It is of the state `state.head`.
+  std::vector<Write> history;       ///< For a Promise that asked.
+  std::optional<Stamp> remembered;  ///< See Remembered::stored.
 };
 
 struct Request {

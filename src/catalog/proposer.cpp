@@ -135,7 +135,10 @@ void Proposer::conclude_poll() {
   choose_first_state();
   if (spread_first_state() || awaits_founder(head) || votes < Votes::cold || !current) return end_election();
   enough_ = Votes::cold;
-  election_->ask_promises(head.incarnation(), true, calls_);
+  // A silent node may have ballots that old disks have forgotten, and must not undo what is written from now
+  // on.
+  const bool leaps = doubt_of(head, answers) != Doubt::none;
+  election_->ask_promises(head.incarnation(), true, calls_, leaps ? date_.count() : 0);
 }
 
 bool Proposer::needs_archive(const Head& head, Votes votes) const {
@@ -174,7 +177,7 @@ void Proposer::conclude_rejoin_poll() {
     return;
   }
   // They may have served without it, and forgotten that. Only a new term is compared with the archive.
-  if (claim() && !is_witnessed(leader_->head(), election_->answers())) {
+  if (claim() && !stayed_up(leader_->head(), election_->answers())) {
     if (election_->awaited().empty()) resign("most of the catalog's members have restarted");
     return;
   }
@@ -237,8 +240,12 @@ void Proposer::count_promises() {
       count_votes(leader_ ? leader_->head() : own->second.state.head, promises) >=
           (may_be_cold ? Votes::cold : Votes::steady)) {
     if (!leader_) {
-      witnessed_ = is_witnessed(own->second.state.head, election_->answers());
-      leader_.emplace(self(), own->second, sizes_);
+      const Head& head = own->second.state.head;
+      const Doubt doubt = doubt_of(head, promises);
+      // Those that have yet to promise may vouch for it, or know better.
+      if (doubt > head.doubt && !election_->awaited().empty()) return;
+      stayed_up_ = stayed_up(head, election_->answers());
+      leader_.emplace(self(), own->second, doubt, sizes_);
     }
     leader_->enter(ballot);
     for (const auto& [node, promise] : promises) leader_->admit(node, promise, now_);
@@ -273,8 +280,9 @@ void Proposer::hear_archive(Ticket question, std::optional<ArchiveState> state) 
 
 std::optional<Claim> Proposer::claim() const {
   if (!leader_ || !leader_->acknowledged().exists()) return std::nullopt;
-  return Claim{leader_->head().term, leader_->head().incarnation(), leader_->predecessor(),
-               leader_->own_life(), witnessed_};
+  return Claim{
+      leader_->head().term, leader_->head().incarnation(), leader_->predecessor(), leader_->own_life(),
+      stayed_up_,           leader_->head().doubt};
 }
 
 void Proposer::submit(std::vector<Change> changes) {

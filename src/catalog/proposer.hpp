@@ -14,7 +14,8 @@ struct Claim {
   Incarnation incarnation = 0;
   std::optional<NodeId> predecessor;
   Life life;              ///< Of that replica.
-  bool witnessed = true;  ///< See is_witnessed.
+  bool stayed_up = true;  ///< See election.hpp.
+  Doubt doubt = Doubt::none;
 };
 
 struct CatalogStatus {
@@ -36,6 +37,8 @@ class Proposer {
 
   /// Call it every timing::tick, and before anything else.
   void tick(Millis elapsed, std::shared_ptr<const Membership> members);
+  /// Since 1970. Only the ballot of an election in Doubt depends on it.
+  void set_date(Millis date) { date_ = std::max(date, 0ms); }
   /// Each call must end here by its timeout. No reply means that it failed.
   void receive(NodeId node, Ticket ticket, const std::optional<Reply>& reply);
   std::vector<Call> take_calls() { return calls_.take(); }
@@ -93,6 +96,7 @@ class Proposer {
   Sizes sizes_;
   Incarnation founds_;
   Calls calls_;
+  Millis date_{0};
   Millis now_{0};
   std::shared_ptr<const Membership> members_;
 
@@ -116,7 +120,7 @@ class Proposer {
   ArchiveQuestion asked_;
   std::optional<ArchiveState> archive_;  ///< As it was after this election's poll.
   std::optional<Leader> leader_;
-  bool witnessed_ = false;  ///< By the poll that began its term.
+  bool stayed_up_ = false;  ///< By the poll that began its term.
   std::string why_resigned_;
 };
 

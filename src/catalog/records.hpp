@@ -17,4 +17,7 @@ struct Change {
   std::size_t bytes() const { return 16 + key.size() + (value ? value->size() : 0); }
 };
 
+/// The change that ends Head::doubt. No record has its key.
+inline Change end_of_doubt() { return {"doubt"}; }
+
 }  // namespace cairn::catalog

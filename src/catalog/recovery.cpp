@@ -189,6 +189,7 @@ void Recovery::adopt(Calls& calls) {
   adopted_.whole = best.state.head.exists() && best.state.head.seats.each_set([&](const Nodes& seats) {
     return std::ranges::count_if(seats, has_records) + quorum > seats.size();
   });
+  adopted_.whole &= doubt_of(best.state.head, promises_) == Doubt::none;
   stage_ = Stage::reading;
   awaited_[source] = calls.send(source, best.life, Read{});
 }

@@ -13,7 +13,8 @@ struct Adopted {
   Incarnation incarnation = 0;  ///< 0 if none has any.
   bool behind = false;          ///< A note shows an acknowledged write that they lack.
   Records records;
-  bool whole = false;  ///< Every quorum has a member that was heard, and has records of that incarnation.
+  /// Every quorum has a member that was heard, and has records of that incarnation. They are free of Doubt.
+  bool whole = false;
 };
 
 class Recovery {

@@ -4,6 +4,23 @@
 
 namespace cairn::catalog {
 
+Replica::Replica(Life life, Store& store, Witness& witness, Sizes sizes)
+    : life_(std::move(life)), store_(store), witness_(witness), sizes_(sizes), history_(sizes.history_bytes) {
+  const Head& latest = store.state().latest();
+  const auto known = witness.recall();
+  if (known && (latest.stamp <= std::max(known->stored, known->begun) || !latest.is_sure()))
+    remembered_ = known->stored;
+}
+
+// What the host remembers must outlast a state in doubt, since it may be the proof against that state.
+void Replica::witness(const Head& latest, const auto& write) {
+  if (!latest.is_sure()) return write();
+  if (remembered_) witness_.keep({*remembered_, latest.stamp});
+  write();
+  remembered_ = latest.stamp;
+  witness_.keep({latest.stamp, latest.stamp});
+}
+
 Reply Replica::answer(const Request& request, Millis now) {
   Reply reply{.life = life_};
   if (std::holds_alternative<Poll>(request.body)) {
@@ -21,6 +38,7 @@ Reply Replica::answer(const Request& request, Millis now) {
   reply.steady = steady_;
   reply.proven = proven_;
   reply.copied = copied_;
+  reply.remembered = remembered_;
   reply.heard = heard_;
   if (reply.heard) reply.heard->silence = now - heard_at_;
   return reply;
@@ -62,7 +80,7 @@ bool Replica::grant(const Append& append) {
   for (const Write& write : missing)
     changes.insert(changes.end(), write.changes.begin(), write.changes.end());
   state.head = missing.back().head;
-  store_.save(state, changes);
+  witness(state.latest(), [&] { store_.save(state, changes); });
   for (const Write& write : missing) history_.add(write);
   steady_ = proven_ = true;
   return true;
@@ -90,7 +108,7 @@ void Replica::install(const Head& head) {
     if (recovery > head.incarnation()) state.promised.recovery = recovery;
     heard_.reset();
   }
-  store_.install(state);
+  witness(state.latest(), [&] { store_.install(state); });
   copied_.reset();
   history_.clear();
   steady_ = proven_ = !head.is_first();
@@ -111,7 +129,7 @@ bool Replica::grant(const Check& check) {
   if (is_news(check)) {
     Durable state = store_.state();
     state.note = check.note;
-    store_.save(state, {});
+    witness(state.note, [&] { store_.save(state, {}); });
     proven_ = true;
   }
   return true;

@@ -4,14 +4,14 @@
 #include "catalog/history.hpp"
 #include "catalog/store.hpp"
 #include "catalog/tuning.hpp"
+#include "catalog/witness.hpp"
 
 namespace cairn::catalog {
 
-/// One life of a node. It has no clock, and no I/O but the store's.
+/// One life of a node. It has no clock, and no I/O but the store's and the witness's.
 class Replica {
  public:
-  Replica(Life life, Store& store, Sizes sizes = {})
-      : life_(std::move(life)), store_(store), sizes_(sizes), history_(sizes.history_bytes) {}
+  Replica(Life life, Store& store, Witness& witness, Sizes sizes = {});
 
   /// All that the reply shows is durable. Throws what the store throws.
   Reply answer(const Request& request, Millis now);
@@ -27,6 +27,8 @@ class Replica {
   /// Polls, reads and releases change nothing on disk.
   bool grant(const auto&) { return true; }
 
+  /// Runs `write`, which stores a state or a note that brings this node up to date.
+  void witness(const Head& latest, const auto& write);
   void install(const Head& head);
   bool is_news(const Check& check) const;
   void listen(const Request& request, Millis now);
@@ -34,6 +36,8 @@ class Replica {
 
   Life life_;
   Store& store_;
+  Witness& witness_;
+  std::optional<Stamp> remembered_;
   Sizes sizes_;
   bool steady_ = false;
   bool proven_ = false;

@@ -14,8 +14,8 @@ Millis now() { return std::chrono::floor<Millis>(Clock::now().time_since_epoch()
 
 }  // namespace
 
-ReplicaHost::ReplicaHost(NodeId self, std::filesystem::path node_folder, net::Router& router)
-    : self_(self), folder_(std::move(node_folder)) {
+ReplicaHost::ReplicaHost(const ClusterConfig& config, NodeId self, net::Router& router)
+    : self_(self), folder_(config.nodes.at(self).folder), memory_(config, self, "catalog") {
   if (const auto begun = attempt([this] { begin_life(); }); !begun.ok()) {
     if (begun.code() == Errc::refused) raise(begun.failure());
     end_life(begun.failure());
@@ -59,9 +59,15 @@ Result<Reply> ReplicaHost::answer(const Request& request) {
   return reply;
 }
 
+std::optional<Remembered> ReplicaHost::recall() const {
+  return memory_.kept() ? std::optional(serial::decode<Remembered>(*memory_.kept())) : std::nullopt;
+}
+
+void ReplicaHost::keep(const Remembered& states) { memory_.keep(serial::encode(states)); }
+
 void ReplicaHost::begin_life() {
   store_ = open_store(folder_);
-  replica_.emplace(Life{random_u64(), random_u64()}, *store_);
+  replica_.emplace(Life{random_u64(), random_u64()}, *store_, static_cast<Witness&>(*this));
   const std::lock_guard lock(mutex_);
   trouble_.clear();
 }

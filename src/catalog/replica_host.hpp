@@ -6,14 +6,15 @@
 
 #include "base/threads.hpp"
 #include "catalog/replica.hpp"
+#include "catalog/witness_file.hpp"
 #include "net/rpc.hpp"
 
 namespace cairn::catalog {
 
-class ReplicaHost {
+class ReplicaHost final : private Witness {
  public:
   /// Adds the catalog's message to the router. Throws Refused if the store has a newer format.
-  ReplicaHost(NodeId self, std::filesystem::path node_folder, net::Router& router);
+  ReplicaHost(const ClusterConfig& config, NodeId self, net::Router& router);
 
   /// Why the store cannot be used. Empty if it can.
   std::string trouble() const;
@@ -23,6 +24,8 @@ class ReplicaHost {
  private:
   void receive(Request request, net::Call<Request> call);
   Result<Reply> answer(const Request& request);
+  std::optional<Remembered> recall() const override;
+  void keep(const Remembered& states) override;
   void begin_life();
   void end_life(const Status& cause);
 
@@ -31,6 +34,7 @@ class ReplicaHost {
   std::atomic<std::uint64_t> times_called_ = 0;
 
   // These belong to the thread while anything is queued, and are otherwise guarded by the mutex.
+  WitnessFile memory_;
   std::unique_ptr<Store> store_;
   std::optional<Replica> replica_;
   Instant next_life_;

@@ -31,7 +31,9 @@ class Coordinator {
   void step();
   /// Whether the cluster holds its archive. While it does not, call neither `pass` nor `step`, and release
   /// nothing. To the rest, that is like a pause of the coordinator's thread.
-  bool holds_archive(Tenancy::Moment now) { return state_.tenancy.advance(now, state_.uncompared, outbox_); }
+  bool holds_archive(Tenancy::Moment now) {
+    return state_.tenancy.advance(now, state_.uncompared(), outbox_);
+  }
   Tenancy& tenancy() { return state_.tenancy; }
   ReplyGate& outbox() { return outbox_; }
   std::size_t parties() const { return state_.parties.size(); }
@@ -42,7 +44,11 @@ class Coordinator {
   void lose_touch(NodeId node);
   bool may_serve() const;
   bool all_have_reported() const;
-  bool deciding() const { return serving_ && !state_.halted(); }
+  bool deciding() const { return state_.phase() != Phase::gathering && state_.phase() != Phase::halted; }
+  /// Whether a rank's report gets its verdict now.
+  bool admitting() const { return state_.phase() == Phase::serving || state_.phase() == Phase::halted; }
+  void review_phase();
+  void admit_unread();
   /// Goes on telling the nodes of new sessions every unpersisted version.
   void list_unpersisted();
   void answer_all();
@@ -63,8 +69,7 @@ class Coordinator {
   Halting halting_{state_};
   ReplyGate outbox_;
 
-  bool serving_ = false;
-  bool admitting_ = false;       ///< It serves, and no longer waits for the archive.
+  bool stored_doubt_ = state_.doubt != catalog::Doubt::none;  ///< No write has ended it yet.
   std::vector<PartyId> unread_;  ///< Parties whose reports came before it was admitting.
   std::set<NodeId> behind_;      ///< Nodes whose last batch did not hold all that they have to say.
   std::map<NodeId, std::uint64_t> listed_up_to_;  ///< By order, for those that lack the rest.

@@ -225,7 +225,7 @@ std::string MembershipChanges::obstacle(NodeId leaving) const {
   // The looks for what an older copy of the archive lacks have not ended, or cannot begin.
   const ClusterRecord& cluster = state_.ledger.cluster();
   const bool doubted =
-      state_.uncompared || drain_.may_be_behind() || cluster.archive_behind || cluster.log_lacks_records;
+      state_.uncompared() || drain_.may_be_behind() || cluster.archive_behind || cluster.log_lacks_records;
   if (doubted && !dead && !state_.ledger.records().empty())
     return "the archive to show that it has the persisted versions";
   if (const auto kept = only_buffered(state_.ledger); !kept.empty() && !dead)
@@ -262,7 +262,7 @@ Spaces MembershipChanges::survey_spaces() const {
 void MembershipChanges::regroup_nodes() {
   const NodeSessions& roster = state_.roster;
   const auto long_dead = std::bind_front(&MembershipChanges::long_dead, this);
-  const bool moved = awaited_.empty() && repair_.idle() && !state_.uncompared;
+  const bool moved = awaited_.empty() && repair_.idle() && !state_.uncompared();
   Spaces spaces = survey_spaces();
   spaces.all_unused = versions_.all().empty() && state_.ledger.unpersisted().empty() &&
                       state_.ledger.at_risk().empty() && !roster.any_impaired();

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "commit/ledger/absence_check.hpp"
 #include "commit/protocol/holding_set.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/protocol/validate.hpp"
@@ -82,8 +81,8 @@ void Relay::receive(NodeUpdate ruling) {
   owes_batch_ |= ruling.more;
   if (ruling.serving) served_ = now_;
   halted_ = std::move(ruling.halted);
-  uncompared_ = ruling.uncompared && halted_.empty();
-  if (ruling.serving && halted_.empty() && !uncompared_) unserved_for_ = 0ms;
+  holdup_ = halted_.empty() ? ruling.holdup : Holdup::none;
+  if (ruling.serving && halted_.empty() && holdup_ == Holdup::none) unserved_for_ = 0ms;
   if (ruling.map) map_.update(std::move(*ruling.map));
 
   for (auto& [party, verdict] : ruling.verdicts) {
@@ -178,7 +177,7 @@ void Relay::receive(PeerId peer, ReportNotice notice) {
 }
 
 bool Relay::answer_can_wait(const Entry& entry) const {
-  return in_touch() && !uncompared_ && !(entry.verdict && entry.verdict->final()) &&
+  return in_touch() && holdup_ == Holdup::none && !(entry.verdict && entry.verdict->final()) &&
          !entry.report->needs(date());
 }
 
@@ -385,9 +384,9 @@ void Relay::pass_on(PartyId party, Batch& batch) {
 }
 
 void Relay::notify(PartyId party, Entry& entry) {
-  VerdictNotice notice{party, entry.verdict, in_touch() && !uncompared_, lease_, entry.keyed()};
+  VerdictNotice notice{party, entry.verdict, in_touch() && holdup_ == Holdup::none, lease_, entry.keyed()};
   entry.unanswered.reset();
-  if (in_touch() && uncompared_) notice.problem = uncompared_message;
+  if (in_touch() && holdup_ != Holdup::none) notice.problem = explain(holdup_);
   notice.date = date();
   // Any notice may be dropped, and a writer must not be admitted with a map from before its version opened.
   if (entry.map < map_.stamp) notice.map = map_.news_for(entry.map);

@@ -60,7 +60,7 @@ class Relay {
   Millis silence() const { return now_ - heard_; }
   bool in_touch() const;
   /// Whether a coordinator has served since this node started, and the last had no doubt about the archive.
-  bool was_served() const { return unserved_for_ && !uncompared_; }
+  bool was_served() const { return unserved_for_ && holdup_ == Holdup::none; }
   const std::string& halted() const { return halted_; }
   const ClusterMap& map() const { return map_; }
   /// Throws Unavailable if it lacks one of the receipts that a KeySource names, and Invalid if one makes no
@@ -145,7 +145,7 @@ class Relay {
   SendWindow window_;
   PartyId resume_at_ = 0;  ///< In `changed_`, so that all get their turn while the window is the limit.
   std::size_t unsettled_turn_ = 0;
-  bool uncompared_ = false;
+  Holdup holdup_ = Holdup::none;
   bool crowd_waits_ = false;
   std::optional<Millis> unserved_for_;  ///< Its own pauses included.
   bool owes_batch_ = false;             ///< The coordinator waits for one.

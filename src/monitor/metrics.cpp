@@ -71,8 +71,8 @@ void add_cluster(Snapshot& out, const commit::Health& health, const commit::Clus
       .add(activity.drain.bytes_per_s);
   out.family("cairn_drain_stalled", "1 if the drain has work but does not move.").add(activity.drain.stalled);
   out.family("cairn_archive_fault", "1 if the archive keeps the cluster from being healthy.")
-      .add(health.archive_fails || health.uncompared || health.log.gap || health.log.behind ||
-           health.restart_points_lost > 0);
+      .add(health.archive_fails || health.holdup != commit::Holdup::none || health.log.gap ||
+           health.log.behind || health.restart_points_lost > 0);
   out.family("cairn_drain_time_left_seconds", "Until the drain is done. Absent if there is no telling.");
   if (activity.drain.time_left) out.add(seconds(*activity.drain.time_left));
 

@@ -310,7 +310,7 @@ std::optional<Room> DiskSet::room() const {
 Usage DiskSet::usage() const {
   const Disks disks = working();
   if (disks.empty()) return disks_.front()->usage();
-  Usage sum{.damage = unopened_.size(), .has_empty_disk = !unopened_.empty() || disks.size() < disks_.size()};
+  Usage sum{.damage = unopened_.size()};
   std::map<TxnId, TxnUsage> txns;
   std::uint64_t free_bytes = 0;
   for (const auto& disk : disks_) {
@@ -324,7 +324,6 @@ Usage DiskSet::usage() const {
     sum.capacity_bytes += part.capacity_bytes;
     sum.used_bytes += part.used_bytes;
     sum.pinned_bytes += part.pinned_bytes;
-    sum.has_empty_disk |= part.txns.empty();
     sum.out_of_space |= part.out_of_space;
     if (!part.out_of_space)
       free_bytes += part.capacity_bytes - std::min(part.capacity_bytes, part.pinned_bytes);

@@ -46,7 +46,6 @@ struct Usage {
   std::vector<TxnUsage> txns;
   bool out_of_space = false;  ///< The file system refuses shards that the configured capacity has room for.
   std::map<TxnId, std::uint64_t> damage_by_txn;  ///< The part of `damage` that is of single shards.
-  bool has_empty_disk = false;                   ///< One of several has no shards, or has failed.
 };
 
 struct Room {

@@ -102,7 +102,11 @@ void Faults::stop_in_turn() {
 
 void Faults::power_cut() {
   world_.trace("FAULT: power cut");
-  for (const auto& node : world_.nodes) bounce(*node);
+  const bool reboots = world_.now().count() % 2 == 0;
+  for (const auto& node : world_.nodes) {
+    bounce(*node);
+    if (reboots) node->catalog.memory = {};
+  }
 }
 
 void Faults::wipe() {

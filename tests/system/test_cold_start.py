@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
-from support import (ABORTED, KiB, REFUSED, UNAVAILABLE, Start, check, content, newest, put, start_put,
+from support import (ABORTED, KiB, REFUSED, UNAVAILABLE, Start, content, newest, put, start_put,
                      start_rank, wait_state)
 from test_security import issue
 from trees import restorers
@@ -32,17 +32,17 @@ def test_old_disks_do_not_pass_for_the_newest_while_the_archive_is_away(cluster:
     old = [cluster.snapshot(node) for node in NODES]
     put(cluster, "r", 2, KiB)
     cluster.run("persist", "r", 2)
-    cluster.kill(*NODES)
+    cluster.reboot(*NODES)
     for node in NODES:
         cluster.roll_back(node, old[node])
     start_without_archive(cluster, tmp_path)
 
     assert not cluster.status()["healthy"]
     for command in (["newest", "r"], ["ls", "r"], ["get", "r", "restart", "data"], ["get", "r", "2", "data"],
-                    ["prune", "r", "--keep-last", "1", "--dry-run"], ["retain", "r"]):
+                    ["prune", "r", "--keep-last", "1", "--dry-run"], ["retain", "r"],
+                    ["get", "r", "1", "data"]):
         cluster.run(*command, "--timeout", "1s", code=UNAVAILABLE)
     put(cluster, "r", 3, KiB, "--timeout", "2s", code=UNAVAILABLE)
-    check(cluster, "r", 1, KiB)
     (tmp_path / "away").rename(tmp_path / "archive")
     cluster.wait_status("the halt", lambda status: all(node["needs_recovery"] for node in status["nodes"]))
 

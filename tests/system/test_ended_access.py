@@ -95,6 +95,7 @@ def test_on_old_disks_credentials_wait_for_the_archive(cluster: Cluster, tmp_pat
     later = issue(cluster, "later", *READER)
     cluster.run("credential", "revoke", "revoked")
     put_back(cluster, old)
+    cluster.reboot(*NODES)
     start_without_archive(cluster, tmp_path)
     get = "get", "r", 1, "data", *revoked, "--timeout", "2s"
     wait_for("the reason", lambda: '"revoked" waits' in cluster.run(*get, code=UNAVAILABLE).err)
@@ -139,7 +140,7 @@ def test_old_disks_and_a_still_older_archive_vouch_for_nobody(cluster: Cluster, 
     (tmp_path / "backup").rename(tmp_path / "archive")
     cluster.up(code=None)
     cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))
-    told = cluster.run("recover", "--older-archive", "--timeout", "3min").err
+    told = cluster.run("recover", "--older-archive", "--disks", "older", "--timeout", "3min").err
     assert '"ada"' in told and "pins may be missing" in told
     assert listed(cluster) == {"ada": "waiting"}
     put(cluster, "r", 4, KiB, "--job", "old")

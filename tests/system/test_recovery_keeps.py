@@ -148,5 +148,6 @@ def test_the_marks_of_others_do_not_hide_the_loss_of_a_mark(start: Start) -> Non
         for node in range(4):
             cluster.roll_back(node, old[node])
         cluster.up()
+        cluster.run("recover", "--disks", "older")
         cluster.run("mark", "r", 1, "pinned")
         fail(marker.step("newest"), "lost")

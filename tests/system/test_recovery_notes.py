@@ -4,7 +4,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import wait_for
-from support import NOT_FOUND, UNAVAILABLE, KiB, MiB, Start, put
+from support import UNAVAILABLE, KiB, MiB, Start, put
 
 NODES = range(5)
 
@@ -35,7 +35,7 @@ def test_a_commit_that_is_known_to_be_gone_did_begin(start: Start, lost_again: b
         assert "cannot tell" in asked.err
     put(cluster, "r", 1, KiB, "--job", "another")
     cluster.run("outcome", "r", 1, "--job", "another")
-    cluster.run("outcome", "r", 6, "--job", "another", code=NOT_FOUND)
+    assert "cannot tell" in cluster.run("outcome", "r", 6, "--job", "another", code=1).err
 
 
 def test_so_may_one_that_the_archive_had_not_heard_of(start: Start) -> None:
@@ -51,11 +51,11 @@ def test_so_may_one_that_the_archive_had_not_heard_of(start: Start) -> None:
     cluster.run("recover", "--yes")
     cluster.run("outcome", "r", 1, "--job", "the-writer")
     assert "cannot tell" in cluster.run("outcome", "r", 2, "--job", "the-writer", code=1).err
-    cluster.run("outcome", "r", 1, "--job", "the-writer", "--attempt", 1, code=NOT_FOUND)
+    assert "cannot tell" in cluster.run("outcome", "r", 1, "--job", "the-writer", "--attempt", 1, code=1).err
     assert "cannot tell" in cluster.run("outcome", "r", 3, "--job", "unheard", code=1).err
-    cluster.run("outcome", "r", 1, "--job", "unheard", code=NOT_FOUND)
+    assert "cannot tell" in cluster.run("outcome", "r", 1, "--job", "unheard", code=1).err
     put(cluster, "r", 2, KiB, "--job", "next", "--history", "trust")
-    cluster.run("outcome", "r", 3, "--job", "next", code=NOT_FOUND)
+    assert "cannot tell" in cluster.run("outcome", "r", 3, "--job", "next", code=1).err
     cluster.run("persist", "r", 2)
     cluster.wipe(*NODES)
     for node in NODES:

@@ -1,4 +1,4 @@
-"""When every disk is put back, a client that has seen more gets an error, never the older state."""
+"""When the owner accepts older disks, a client that has seen more gets an error, never the older state."""
 
 import json
 from pathlib import Path
@@ -29,6 +29,7 @@ def roll_back_all(cluster: Cluster, old: list[Path]) -> None:
     for node in NODES:
         cluster.roll_back(node, old[node])
     cluster.up()
+    cluster.run("recover", "--disks", "older")
 
 
 def test_lost_versions_are_an_error_until_a_recovery(cluster: Cluster) -> None:

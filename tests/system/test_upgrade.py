@@ -88,8 +88,10 @@ def test_unpersisted_versions_are_served_without_the_archive(old: Open) -> None:
     cluster = old("0.2.0-killed")
     (cluster.dir / "archive").rename(cluster.dir / "unmounted")
     start_nodes(cluster, 1, 2, 3, 4, 5)
-    assert cluster.run("get", "sim", 3, "k").text == "sim 3\n"
+    cluster.wait_status("its wait", lambda status: "--without-archive" in str(status["problems"]))
+    cluster.run("get", "sim", 3, "k", "--timeout", "2s", code=UNAVAILABLE)
     cluster.run("recover", "--without-archive")
+    assert cluster.run("get", "sim", 3, "k").text == "sim 3\n"
     assert cluster.json("ls", "sim")[-1]["state"] == "committed"
 
 

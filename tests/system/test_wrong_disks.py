@@ -316,6 +316,7 @@ def return_with_a_lost_commit(start: Start, in_known_term: bool) -> Cluster:
         return [cluster] if (own in others) == in_known_term else []
 
     cluster, = wait_for("a commit in such a term", lose_commit)
+    cluster.reboot(1, 2)  # Otherwise their hosts would remember it.
     start_nodes(cluster, 1, 2, 3, 4)
     assert newest(cluster, "r") == 1
     cluster.start_node(0)

@@ -4,7 +4,6 @@
 
 #include "catalog/head.hpp"
 #include "client/cluster/protocol.hpp"
-#include "commit/ledger/absence_check.hpp"
 
 namespace cairn::client {
 namespace {
@@ -53,7 +52,7 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   if (const auto due = health.versions_awaiting_repair; due > 0)
     status.problems.push_back(due == 1 ? "1 version awaits repair"
                                        : fmt::format("{} versions await repair", due));
-  if (health.uncompared) status.problems.emplace_back(commit::uncompared_message);
+  if (health.holdup != commit::Holdup::none) status.problems.emplace_back(explain(health.holdup));
   if (health.log.gap) {
     status.problems.push_back(
         fmt::format("the archive's log has a gap at entry {}, which is not yet mended", *health.log.gap));

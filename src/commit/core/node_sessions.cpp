@@ -276,7 +276,7 @@ NodeUpdate& NodeSessions::ruling(NodeId node) {
   return draft ? *draft : draft.emplace();
 }
 
-void NodeSessions::send(ReplyGate& outbox, bool serving, const std::string& halted, bool uncompared,
+void NodeSessions::send(ReplyGate& outbox, bool serving, const std::string& halted, Holdup holdup,
                         Millis now) {
   // Fills matter only where writers have a choice of groups. Every writer gets them, so a longer list goes
   // out less often.
@@ -315,7 +315,7 @@ void NodeSessions::send(ReplyGate& outbox, bool serving, const std::string& halt
       NodeUpdate& ready = ruling(id);
       ready.serving = serving;
       ready.halted = halted;
-      ready.uncompared = uncompared;
+      ready.holdup = holdup;
       node.queue.push(std::move(ready));
       node.draft.reset();
     }

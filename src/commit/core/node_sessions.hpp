@@ -113,7 +113,7 @@ class NodeSessions {
     if (any_slow_ || !shares_.reliefs().empty()) weigh_pace_against_room(shares_.reliefs(), demand, map_);
   }
   /// Passes on every ruling that has news or answers a heartbeat.
-  void send(ReplyGate& outbox, bool serving, const std::string& halted, bool uncompared, Millis now);
+  void send(ReplyGate& outbox, bool serving, const std::string& halted, Holdup holdup, Millis now);
 
  private:
   struct Node {

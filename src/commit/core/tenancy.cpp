@@ -72,7 +72,7 @@ void Tenancy::look_if_due() {
 
 // A successor begins its wait again after an outage, and so outlasts such a lease.
 void Tenancy::ride_out_outage(bool doubted) {
-  bool unraised = now_.awake > raised_ + holder_lease;
+  bool unraised = now_.awake > raised_ + holder_lease || (!standing_ && now_.lived < outage_end_);
   // The archive has shown a claim, so it is only slow.
   if (runs(Kind::refuse_claims) && failed_refusals_ < most_failed_refusals) unanswered_.clear();
   for (; !unanswered_.empty() && now_.awake >= unanswered_.front().awake + outage_after;

@@ -17,8 +17,7 @@ void UpdateQueue::deal(NodeUpdate& first, List NodeUpdate::* list) {
   }
   for (auto& item : std::exchange(first.*list, {})) {
     if (waiting_.back().bytes >= piece_bytes)
-      waiting_.push_back(
-          {{.serving = first.serving, .halted = first.halted, .uncompared = first.uncompared}});
+      waiting_.push_back({{.serving = first.serving, .halted = first.halted, .holdup = first.holdup}});
     Piece& piece = waiting_.back();
     piece.bytes += serial::encode(item).size();
     (piece.ruling.*list).insert((piece.ruling.*list).end(), std::move(item));

@@ -26,6 +26,15 @@ bool meets_for_no_version(const Query& query) {
 
 }  // namespace
 
+bool needs_no_run(const Query& query) {
+  return std::visit(
+      []<class Question>(const Question&) {
+        return among<Question, query::Health, query::GoOn, query::Vouch, query::ByTxn, query::Relist,
+                     query::Enlist, query::Retire, query::TakeOlderArchive>;
+      },
+      query);
+}
+
 bool awaits_archive(const Query& query) {
   if (meets_for_no_version(query)) return std::get<query::Meet>(query).agenda.claims;
   return std::visit(

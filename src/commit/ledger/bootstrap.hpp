@@ -109,7 +109,7 @@ std::optional<LogPayload> next_adoption(const Ledger& ledger, const Remains& rem
 /// Restores the versions, then marks the ledger as founded.
 void found(Ledger& ledger, const Remains& remains, const Membership& members);
 
-/// For a catalog that no archive can vouch for: its disks may have been put back.
+/// For a catalog whose disks were put back, so that it may lack any later change.
 void allow_for_old_disks(Ledger& ledger);
 
 }  // namespace cairn::commit

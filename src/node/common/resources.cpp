@@ -1,7 +1,6 @@
 #include "node/common/resources.hpp"
 
 namespace cairn::node {
-namespace {
 
 namespace fs = std::filesystem;
 
@@ -20,8 +19,6 @@ std::vector<fs::path> shard_folders(const NodeConfig& node) {
   }
   return folders;
 }
-
-}  // namespace
 
 Resources::Resources(const ClusterConfig& cluster, NodeId node)
     : config(cluster),

@@ -39,6 +39,9 @@ struct MemoryPlan {
 };
 static_assert(MemoryPlan{GiB}.sum() == GiB, "the shares add up to the budget");
 
+/// One on each disk. Throws Invalid if the node's folder has shards that these leave out.
+std::vector<std::filesystem::path> shard_folders(const NodeConfig& node);
+
 struct Resources {
   Resources(const ClusterConfig& cluster, NodeId node);
 

@@ -169,7 +169,7 @@ void CoordinatorHost::find_coordinator() {
 }
 
 void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& stop) {
-  const bool cold_start = !claim.witnessed || !relay_.contact().was_served;
+  const bool cold_start = !claim.stayed_up || !relay_.contact().was_served;
   commit::Ledger ledger = [&] {
     catalog::Records records = catalog_.load(stop);
     monitor::log_event(spdlog::level::info, "failover",
@@ -200,7 +200,8 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
       .versions_ahead = node_.config.versions_ahead,
       .of_job = node_.config.job.has_value(),
       .short_of_cores = active_nodes(members).size() >= nodes_per_busy_core * usable_cores(),
-      .holder = holder_of(node_.config, claim, ledger.cluster().founding)};
+      .holder = holder_of(node_.config, claim, ledger.cluster().founding),
+      .doubt = claim.doubt};
   const auto held = std::make_shared<TermHost>(settings, std::move(ledger), node_.links(), metrics_);
   {
     const std::lock_guard lock(mutex_);

@@ -9,6 +9,7 @@
 #include "node/common/file_chores.hpp"
 #include "node/common/resources.hpp"
 #include "node/shards/damage_count.hpp"
+#include "node/shards/disk_witness.hpp"
 #include "node/shards/eviction_guard.hpp"
 #include "node/shards/repair_backlog.hpp"
 
@@ -47,6 +48,7 @@ class OutcomeHandler {
   /// cannot.
   void load(const std::filesystem::path& file);
   void chore(std::function<void()> work);
+  void witness_change();
   void drop(TxnId txn);
   void evict_small_versions();
 
@@ -60,7 +62,9 @@ class OutcomeHandler {
   std::set<TxnId> dropping_;
   bool eviction_due_ = false;
   std::optional<std::uint64_t> capacity_bytes_;  ///< In the last facts.
-  Millis emptied_{0};
+  std::uint64_t shard_sum_ = 0;                  ///< Likewise.
+  DiskWitness witness_{{node_.config, node_.self, "disks"}, shard_folders(node_.own())};
+  std::atomic<bool> raise_due_ = false;
   std::optional<std::ptrdiff_t> retired_;  ///< How many nodes had, by the last facts.
   DamageCount damage_;
   RepairBacklog arrears_{node_};

@@ -24,7 +24,10 @@ void BareCluster::start(NodeId id) {
   simulation_.trace("node {} starts{}", id, node.host.bad() ? ", bad" : "");
   node.process.restart();
   const auto claimed = [this, id](const Claim&) {
-    nodes[id].host.load([this, id](const Records&) { enter_archive(id); });
+    nodes[id].host.load([this, id](const Records& records) {
+      if (on_loaded) on_loaded(id, records);
+      enter_archive(id);
+    });
   };
   node.host.start({[&node] { return node.members; }, claimed, [&node] { node.idle = false; }});
 }

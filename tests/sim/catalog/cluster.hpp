@@ -48,6 +48,8 @@ class BareCluster {
   Membership members;
   bool archive_up = true;
   Incarnation entered = 0;  ///< The highest in the archive's log.
+  /// If set, it gets the records with which a node begins a term.
+  std::function<void(NodeId, const catalog::Records&)> on_loaded;
   /// If set, it is called whenever a node becomes idle.
   std::function<void(NodeId)> on_idle;
 

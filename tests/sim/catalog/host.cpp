@@ -37,6 +37,7 @@ CatalogHost::CatalogHost(CatalogCluster& cluster, Process& in)
 
 void CatalogHost::start(Owner owner) {
   running_.emplace(Running{std::move(owner), Proposer(id, cluster_.replace_after, cluster_.sizes)});
+  running_->proposer.set_date(simulation_.now());
   running_->proposer.tick(0ms, running_->owner.members());
   carry_out();
   simulation_.schedule.after(process, simulation_.random.between(1ms, cluster_.tick),
@@ -60,6 +61,7 @@ void CatalogHost::tick(Millis last) {
     if (call.second <= now + clock_) overdue.push_back(ticket);
   }
   for (const Ticket ticket : overdue) end_call(ticket, std::nullopt);
+  running_->proposer.set_date(now);
   running_->proposer.tick(elapsed, running_->owner.members());
   if (recovering() && !running_->recovery->advance(running_->proposer)) end_recovery();
   ask_archive();
@@ -201,7 +203,7 @@ std::optional<Reply> CatalogHost::answer(const Request& request) {
     if (simulation_.now() < run.next_life) return std::nullopt;
     run.store.emplace(disk_, [this](CatalogDisk disk) { sync(std::move(disk)); });
     run.born_after = cluster_.oracle.latest().stamp;
-    run.replica.emplace(Life{simulation_.random.next(), 0}, *run.store, cluster_.sizes);
+    run.replica.emplace(Life{simulation_.random.next(), 0}, *run.store, memory, cluster_.sizes);
   }
   try {
     Reply reply = run.replica->answer(request, simulation_.now() + clock_);

@@ -83,6 +83,7 @@ class CatalogHost {
 
   const NodeId id;
   Process& process;
+  MemoryWitness memory;
   Millis slow_until{0};     ///< No sync ends before then.
   unsigned clock_rate = 1;  ///< Its clock gains this many seconds a second.
 

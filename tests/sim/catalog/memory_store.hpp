@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "catalog/store.hpp"
+#include "catalog/witness.hpp"
 
 namespace cairn::sim {
 
@@ -15,6 +16,14 @@ struct CatalogDisk {
 };
 
 void apply_changes(std::span<const catalog::Change> changes, catalog::Records& records);
+
+/// Stands for the file in the host's memory. A reboot empties it.
+struct MemoryWitness final : catalog::Witness {
+  std::optional<catalog::Remembered> recall() const override { return kept; }
+  void keep(const catalog::Remembered& states) override { kept = states; }
+
+  std::optional<catalog::Remembered> kept;
+};
 
 class MemoryStore final : public catalog::Store {
  public:

@@ -33,6 +33,7 @@ std::string text_of(const Head& head) {
 }
 
 void CatalogOracle::sent(const Request& request) {
+  if (blind) return;
   if (const auto* append = std::get_if<Append>(&request.body)) {
     for (const Write& write : append->writes) propose(request.from, write);
     if (!append->writes.empty()) writers_[request.from].proposed = append->writes.back().head.stamp;
@@ -138,6 +139,7 @@ void CatalogOracle::acknowledge(const Stamp& stamp, const Stamp& as_of) {
 }
 
 void CatalogOracle::stored(NodeId node, const CatalogDisk& disk) const {
+  if (blind) return;
   const Head& head = disk.state.head;
   if (!head.exists()) return;
   const State& state = states_.at(head.stamp);
@@ -155,6 +157,7 @@ void CatalogOracle::replied(NodeId node, const Reply& reply, const Stamp& born_a
 }
 
 void CatalogOracle::claimed(NodeId node, const Claim& claim) {
+  if (blind) return;
   const Write* first = &write_of(writers_[node].proposed);
   demand(first->head.term == claim.term, "P6: node {} claims a term in which it has not written", node);
   while (!first->head.is_first() && write_of(first->previous).head.term == claim.term)
@@ -164,11 +167,13 @@ void CatalogOracle::claimed(NodeId node, const Claim& claim) {
 }
 
 void CatalogOracle::loaded(const Claim& claim, const Records& records) const {
+  if (blind) return;
   demand(records == *states_.at(claims_.at(claim.term)).records,
          "P6: term {:x} loads other records than it adopted", claim.term);
 }
 
 void CatalogOracle::submitted(NodeId node, const Claim& claim, const std::vector<Change>& changes) {
+  if (blind) return;
   Writer& writer = writers_[node];
   writer.before = writer.proposed;
   writer.changes = changes;
@@ -177,6 +182,7 @@ void CatalogOracle::submitted(NodeId node, const Claim& claim, const std::vector
 }
 
 void CatalogOracle::succeeded(NodeId node) {
+  if (blind) return;
   const Writer& writer = writers_.at(node);
   demand(!writer.deposed, "P6: node {} is told that it holds a term that had ended", node);
   ++simulation_.counts[writer.changes.empty() ? "catalog confirms" : "catalog writes"];

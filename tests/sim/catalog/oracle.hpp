@@ -46,6 +46,8 @@ class CatalogOracle {
   /// How many ballots have had a winner.
   std::size_t ballots_won() const { return ballots_won_; }
 
+  /// For many old disks at once, which may lose writes and reuse stamps. It then sees and demands nothing.
+  bool blind = false;
   /// Gets each write once it is known to be acknowledged, in order.
   std::function<void(Incarnation, const std::vector<catalog::Change>&)> on_acknowledged;
 

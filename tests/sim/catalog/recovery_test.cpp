@@ -138,7 +138,7 @@ TEST_F(Races, ACoordinatorWhoseMembersHaveRestartedBeginsANewTerm) {
   restart({2, 3, 4});
   run(90s);
   EXPECT_GT(cluster()[0].host.claim().value().term, before);
-  EXPECT_FALSE(cluster()[0].host.claim().value().witnessed);
+  EXPECT_FALSE(cluster()[0].host.claim().value().stayed_up);
 }
 
 // Node 0 promises, forgets that, and helps the old catalog to serve. Only then does node 4 promise.

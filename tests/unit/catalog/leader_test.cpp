@@ -20,7 +20,7 @@ struct FirstWrite : testing::Test {
 
   const Reply promise{.granted = true, .state = {{1, 1}, first_head(1, {0, 1, 2, 3})}};
   Calls calls{0};
-  Leader leader{0, promise, {}};
+  Leader leader{0, promise, Doubt::none, {}};
 };
 
 TEST_F(FirstWrite, ASlowDiskGetsTheWholeTimeOfItsCall) {

@@ -49,7 +49,8 @@ std::uint32_t revisions(const Notes& notes) {
 /// All nodes start again on that catalog. A client asks for the newest version from the first moment.
 class ColdStart : public Rig {
  public:
-  ColdStart(const Records& records, std::optional<NodeId> predecessor) {
+  ColdStart(const Records& records, std::optional<NodeId> predecessor,
+            catalog::Doubt doubt = catalog::Doubt::none) {
     catalog = records;
     log = [this](const Task& task) -> std::optional<TaskResult> {
       return std::holds_alternative<PublishTask>(task) ? archive : std::nullopt;
@@ -60,7 +61,10 @@ class ColdStart : public Rig {
         if (std::holds_alternative<PublishTask>(task)) check = {node, id};
       }
     };
-    coordinator.emplace(Settings{0, ++term, 1, predecessor, true, lease, 600s, 1}, Ledger(catalog));
+    Settings settings{0, ++term, 1, predecessor, true, lease, 600s, 1};
+    settings.doubt = doubt;
+    if (doubt != catalog::Doubt::none) catalog[catalog::end_of_doubt().key];
+    coordinator.emplace(settings, Ledger(records));
     for (NodeId node = 0; node < nodes; ++node) relays[node] = Relay(node, boot_of(node), lease);
   }
 
@@ -76,6 +80,8 @@ class ColdStart : public Rig {
       answered |= answer.status.ok();
     }
   }
+  /// The key stands for Head::doubt, which the same change ends.
+  bool is_stored_in_doubt() const { return catalog.contains(catalog::end_of_doubt().key); }
   std::string halted() const { return Ledger(catalog).cluster().halted; }
 
   std::optional<TaskResult> archive = TaskResult{failure(Errc::unavailable, "down")};  ///< Empty if slow.
@@ -192,6 +198,48 @@ TEST(Halting, AColdStartNamesNoNewestAndTakesNoVersionUntilTheArchiveHasAnswered
     cluster.ask(query::Newest{saved.run});
     EXPECT_EQ(cluster.answer.records.size(), 1U);
     EXPECT_EQ(Ledger(cluster.catalog).records().size(), 2U);
+  }
+}
+
+TEST(Halting, DisksInDoubtTellNothingUntilTheArchiveOrTheOwnerEndsIt) {
+  using catalog::Doubt;
+  using Disks = query::GoOn::Disks;
+  const TaskResult down{failure(Errc::unavailable, "down")};
+  const TaskResult older{.status = failure(Errc::refused, "older"), .behind = true};
+  const TaskResult whole{.position = 1};
+  const Records records = history()[3].catalog;
+  const Record saved = Ledger(records).at(Ledger(records).last_commit());
+  for (const auto& [doubt, archive, holdup] : {std::tuple(Doubt::unvouched, down, Holdup::archive_on_disks),
+                                               {Doubt::unvouched, older, Holdup::owner_on_disks},
+                                               {Doubt::unvouched, whole, Holdup::none},
+                                               {Doubt::older, down, Holdup::older_disks},
+                                               {Doubt::older, whole, Holdup::older_disks}}) {
+    for (const Disks word : {Disks::current, Disks::older}) {
+      ColdStart cluster(records, {}, doubt);
+      cluster.archive = archive;
+      cluster.start_all();
+      cluster.run(2s);
+      cluster.ask(query::Health{});
+      ASSERT_EQ(cluster.answer.health.holdup, holdup);
+      cluster.ask(query::Open{saved.run, 1});
+      ASSERT_EQ(cluster.answer.not_yet, holdup != Holdup::none);
+      ASSERT_EQ(cluster.is_stored_in_doubt(), holdup != Holdup::none);
+
+      cluster.ask(query::GoOn{.disks = word});
+      const bool refused = doubt == Doubt::older && word == Disks::current;
+      ASSERT_EQ(cluster.answer.status.code == Errc::refused, refused);
+      ASSERT_EQ(cluster.is_stored_in_doubt(), refused);
+      cluster.run(1s);
+      cluster.ask(query::Open{saved.run, 1});
+      ASSERT_EQ(cluster.answer.not_yet, refused);
+      if (refused) continue;
+      const bool forgets = word == Disks::older && holdup != Holdup::none;
+      const Ledger ledger(cluster.catalog);
+      EXPECT_EQ(may_have_forgotten(ledger.cluster(), 1), forgets);
+      EXPECT_EQ(ledger.run(saved.run).open.empty(), forgets);
+      cluster.ask(query::Outcome{saved.run, 2, saved.job, 0});
+      EXPECT_EQ(cluster.answer.status.code == Errc::lost, forgets);
+    }
   }
 }
 

@@ -81,7 +81,7 @@ TEST(ManyNodes, HearOfADeathAtOnceAndOfFillsWithTheirHeartbeats) {
   NodeSessions roster(members, 1, 0, first_groups(members), 0);
   const auto maps_sent = [&](Millis now) {
     ReplyGate outbox;
-    roster.send(outbox, true, "", false, now);
+    roster.send(outbox, true, "", Holdup::none, now);
     return static_cast<std::size_t>(std::ranges::count_if(
         outbox.release().rulings, [](const auto& ruling) { return ruling.second.map.has_value(); }));
   };
