@@ -49,6 +49,8 @@ Nodes die with their agent by the kernel's hand. An agent leaves when the job's 
 Restart points go first by the means that let a version [overtake](overtaking.md) an unreadable one: the log keeps the places of those that are passed, so a successor can name them.
 A run's choice stands until it is persisted, or quick commits would let none arrive.
 
+The end waits for an archive that is out, but not for a version that cannot be read. It first went by the health's `needs_recovery`, which dead nodes never set, since they may return. A job that had lost three hosts of eight then waited for ever.
+
 The first margins trusted the drain's latest rate, and counted an unmeasured drain as a tenth of the job. Either could have ended a command hours early, so the rate is now a median, and a step must stay due for a while.
 
 Striping stays. To survive its host, as many bytes must leave it as a version has: a slot on the own host would cut the network's 1.14 bytes for each stored byte to only 1.09.
@@ -62,6 +64,8 @@ Only the ranks' home is local.
 |---|---|---|
 | From the command to serving, with an empty archive | | 1.31 s |
 | The same with 10,000 versions | 2 s | 1.79 s (1.59 to 1.95) |
+| From the last commit to the exit, with 10.63 s of bytes left at 50 MB/s | 12.7 s | 10.94 s, in one run |
+| The next job's read of 10.74 s of bytes, by one process | 11.8 s | 10.82 s, in one run |
 
 ## Not done
 

@@ -38,6 +38,12 @@ def free_drain(jobs: Jobs) -> None:
     (jobs.dir / "held").rename(jobs.dir / "archive/data")
 
 
+def await_bulletin(jobs: Jobs, version: int) -> None:
+    """A record has its run's name, and then its version."""
+    wait_for("the bulletin", lambda: any(b"sim%c" % version in one.read_bytes()
+                                         for one in jobs.dir.glob("archive/*/*.bulletin")))
+
+
 def kill(jobs: Jobs, job: Command) -> None:
     job.kill()
     wait_for("the nodes to end", lambda: not jobs.processes())
@@ -138,8 +144,7 @@ def test_a_killed_job_ends_its_nodes_and_its_loss_is_named(jobs: Jobs) -> None:
     job = jobs.start(f"cairn retain sim --keep-last 2; {saves(1)}; cairn persist sim 1; {HOLD_DRAIN}; "
                      f"{saves(2, 3)}; {WAIT}", **in_slurm("c[1-4]"))
     jobs.await_file("ready", job)
-    wait_for("the bulletin", lambda: any(b"sim\3" in one.read_bytes()
-                                         for one in jobs.dir.glob("archive/*/*.bulletin")))
+    await_bulletin(jobs, 3)
     kill(jobs, job)
     assert not list(jobs.disk.iterdir())
     free_drain(jobs)
@@ -273,6 +278,25 @@ def test_after_a_hosts_death_the_command_starts_again_from_the_buffer(jobs: Jobs
     jobs.signal(signal.SIGCONT)
     wait_for("the nodes to end", lambda: not jobs.processes())
     assert jobs.run(resume(1)).err == ""
+
+
+@pytest.mark.parametrize(("hosts", "victims"), [(4, "c1 c2"), (8, "c6 c7 c8")], ids=["catalog", "shards"])
+def test_a_loss_beyond_the_parity_ends_the_job_and_is_named(jobs: Jobs, hosts: int, victims: str) -> None:
+    job = jobs.start(f"{HOLD_DRAIN}; {saves(1, size=8 * MiB)}; {WAIT}", **in_slurm(f"c[1-{hosts}]"))
+    jobs.await_file("ready", job)
+    await_bulletin(jobs, 1)
+    for host in victims.split():
+        jobs.signal(signal.SIGKILL, host)
+    # Two nodes of four can still drain it, for the moment until they miss their catalog.
+    if hosts > 4:
+        free_drain(jobs)
+    (jobs.dir / "go").touch()
+    assert "too many of its nodes are gone" in job.finish(UNAVAILABLE).err
+    if hosts == 4:
+        free_drain(jobs)
+    assert 'version 1 of run "sim"' in jobs.run("true", "--accept-loss").err
+    assert not jobs.versions()
+    jobs.check_clean()
 
 
 def test_orders_work_between_jobs(jobs: Jobs) -> None:

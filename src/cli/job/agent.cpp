@@ -22,9 +22,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// The job's host may only be cut off, and the nodes may have the only copy of a version.
-constexpr Millis longest_orphaned = 10min;
-
 std::set<std::string> addresses_of(const std::string& name) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
   addrinfo* found = nullptr;
@@ -63,7 +60,7 @@ class Agent {
   void serve() {
     // On the job's own host its death is always seen, and it may be suspended for any time.
     const Millis patience =
-        invitation_.leader.host == state_.offer.address.host ? Millis::max() : longest_orphaned;
+        invitation_.leader.host == state_.offer.address.host ? Millis::max() : longest_cut;
     for (Instant end = after(patience); Clock::now() < end; (void)news_.try_acquire_for(beat_period)) {
       note_ended_nodes();
       auto orders = report();

@@ -20,6 +20,8 @@ namespace {
 namespace fs = std::filesystem;
 namespace query = commit::query;
 
+constexpr Millis longest_failover = 30s;
+
 std::map<std::string, std::string> archive_variables() {
   std::map<std::string, std::string> variables;
   for (char** entry = environ; *entry != nullptr; ++entry) {
@@ -159,15 +161,15 @@ void JobBuffer::close(const std::function<bool()>& is_late) {
 // An archive that is out may return, so only the buffer's own loss ends the wait.
 void JobBuffer::await_archive(const std::function<bool()>& is_late) {
   const int interrupts = std::min(signals_.interrupts(), 1);
-  Versions waiting;
   Instant hopeful = Clock::now();
   Instant next_look = after(1s);
   std::uint64_t backlog = UINT64_MAX;
   Commentary commentary;
   const auto give_up = [&](const std::string& why) {
-    if (auto now = attempt([this] { return unpersisted(*session_); }); now.ok()) waiting = now.value();
+    auto waiting = attempt([this] { return unpersisted(*session_); });
     fail(Errc::unavailable, "the job ends before all is persisted, as {}. {}", why,
-         waiting.empty() ? "The next job names what is lost" : "These are lost:" + list_versions(waiting));
+         waiting.ok() && !waiting.value().empty() ? "These are lost:" + list_versions(waiting.value())
+                                                  : "The next job names what is lost");
   };
   client::poll(Millis::max(), [&] {
     auto answer = attempt([&] { return session_->ask(query::WindUp{is_late(), true}, {0ms}); });
@@ -179,14 +181,15 @@ void JobBuffer::await_archive(const std::function<bool()>& is_late) {
     if (Clock::now() < next_look) return false;
 
     next_look = after(1s);
-    const bool whole = call_roll().gone.size() <= 1;
+    const Crew::Roll roll = call_roll();
     auto health = attempt([&] { return session_->ask(query::Health{}, {0ms}).health; });
     commentary.note(health.ok() ? health.value().problems : std::vector{health.failure().message});
-    if (whole || (health.ok() &&
-                  (!health.value().needs_recovery || health.value().activity.drain.left_bytes < backlog)))
-      hopeful = Clock::now();
+    const bool broken = answer.ok() ? !answer.value().stuck.empty() : roll.gone.size() > 1;
+    const bool advances = health.ok() && health.value().activity.drain.left_bytes < backlog;
+    if (!broken || advances || !claim_.archive_answers()) hopeful = Clock::now();
     if (health.ok()) backlog = std::min(backlog, health.value().activity.drain.left_bytes);
-    if (Clock::now() - hopeful > request_.terms.timeout) give_up("too many of its nodes are gone");
+    if (Clock::now() - hopeful > (roll.may_return ? longest_cut : longest_failover))
+      give_up("too many of its nodes are gone");
     return false;
   });
 }

@@ -48,6 +48,10 @@ Claim::~Claim() {
   (void)attempt([this] { archive::write_counter(*archive_, place_, counter_, {5s}); });
 }
 
+bool Claim::archive_answers() const {
+  return attempt([this] { return archive::read_counter(*archive_, counter_.incarnation, {2s}); }).ok();
+}
+
 void Claim::take(const Terms& terms, const archive::Patience& patience) {
   for (const Instant began = Clock::now();;) {
     refuse_site(patience);

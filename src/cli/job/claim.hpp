@@ -27,6 +27,8 @@ class Claim {
   /// Whether the last job did not end cleanly.
   bool follows_loss() const { return follows_loss_; }
 
+  bool archive_answers() const;
+
   void nodes_start() { may_serve_ = true; }
   /// The buffer holds the archive by itself from now on.
   void buffer_serves() { renewer_ = {}; }

@@ -24,13 +24,7 @@ Crew::Crew(const Allocation& allocation, std::filesystem::path shared, Invitatio
     : allocation_(allocation), shared_(std::move(shared)) {
   invitation.secret = random_token(32);
   invitation.leader.host = reachable_address(invitation.interface);
-  net::ServerHooks hooks{.on_message = std::bind_front(&Crew::hear, this),
-                         .on_close = [this](std::uint64_t peer, bool) {
-                           const std::lock_guard lock(mutex_);
-                           const auto agent = agents_.extract(peer);
-                           if (agent && members_.at(agent.mapped()).peer->id() == peer)
-                             members_.at(agent.mapped()).closed = true;
-                         }};
+  const net::ServerHooks hooks{std::bind_front(&Crew::hear, this), std::bind_front(&Crew::lose, this)};
   invitation.leader.port =
       network_.emplace(invitation.secret, 2, invitation.tls).listen(invitation.leader, hooks);
   write_file_durably(shared_ / invitation_file, serial::encode(invitation));
@@ -80,6 +74,16 @@ void Crew::hear(const std::shared_ptr<net::Peer>& peer, const net::Incoming& in,
   agents_[peer->id()] = beat.agent;
   member = {std::move(beat), std::move(member.orders), peer, Clock::now()};
   respond(net::Outgoing{Beat::type, serial::encode(member.orders)});
+}
+
+void Crew::lose(std::uint64_t peer, bool expelled) {
+  const std::lock_guard lock(mutex_);
+  const auto agent = agents_.extract(peer);
+  if (!agent) return;
+  if (Member& member = members_.at(agent.mapped()); member.peer->id() == peer) {
+    member.killed = !expelled && !is_dead(member);
+    member.closed = true;
+  }
 }
 
 void Crew::order(Member& member, Orders orders) {
@@ -198,6 +202,7 @@ Crew::Roll Crew::roll() {
     (member.dead ? roll.dead : roll.live).push_back(member.state.offer.name);
     member.dead ? roll.gone.insert(member.orders.nodes.begin(), member.orders.nodes.end())
                 : void(roll.all_heard = std::min(roll.all_heard, member.heard));
+    roll.may_return |= member.dead && !member.killed;
     for (const auto& [node, why] : member.state.ended) {
       roll.ended[node] = why;
       roll.gone.insert(node);

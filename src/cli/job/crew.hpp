@@ -33,6 +33,7 @@ class Crew {
     Instant all_heard;                    ///< Since then, every live host has been.
     std::map<NodeId, std::string> ended;  ///< The nodes that have, and why.
     std::set<NodeId> gone;                ///< Those, and the dead hosts'.
+    bool may_return = false;              ///< Some dead host may only be paused or cut off.
   };
   Roll roll();
   /// Has every agent report at once.
@@ -45,6 +46,7 @@ class Crew {
     std::shared_ptr<net::Peer> peer;
     Instant heard;
     bool closed = false;
+    bool killed = false;  ///< Its connection was closed by its host, and not after a silence.
     bool dead = false;
   };
   struct Launch {
@@ -55,6 +57,7 @@ class Crew {
   };
 
   void hear(const std::shared_ptr<net::Peer>& peer, const net::Incoming& in, const net::Respond& respond);
+  void lose(std::uint64_t peer, bool expelled);
   void launch(const HostList& hosts);
   void launch_in_parts(const HostList& hosts, std::size_t parts);
   void give_up(Launch& failed, bool try_again);

@@ -17,6 +17,8 @@ constexpr const char* cluster_file = "cluster.toml";
 constexpr std::uint32_t most_nodes_on_host = limits::min_nodes;
 
 constexpr Millis beat_period = 1s;
+/// How long either end waits for one that is only silent, since the nodes may have a version's only copy.
+constexpr Millis longest_cut = 10min;
 
 /// In a file, since a launcher's arguments are public, and some launchers pass no variables on.
 struct Invitation {

@@ -35,6 +35,8 @@ class VersionDrains {
 
   /// Takes the bytes that the meter knows to be under way, and adds those of the versions that have drained.
   std::uint64_t sent_bytes(std::uint64_t under_way) const;
+  /// Those that cannot drain for lack of their shards, or of what they borrow.
+  std::set<TxnId> unreadable(bool archive_answers) const;
   bool any_fails() const;
   /// Whether the archive has kept refusing one that can be read.
   bool any_refused() const;
@@ -62,7 +64,6 @@ class VersionDrains {
   Phase phase_of(TxnId txn) const;
   std::size_t count_started() const;
   std::size_t count_drained() const;
-  std::set<TxnId> unreadable(bool archive_answers) const;
   std::vector<const Record*> next_to_drain(const std::set<TxnId>& deferred) const;
   void start(const Record& record, Phase phase);
   std::uint64_t sent_beside(std::string_view run, std::uint64_t bytes) const;
