@@ -79,8 +79,8 @@ bool PackAudit::advance_reread(TxnId txn, Reread& reread, std::size_t& places) {
                          .scope = Scope::reread,
                          .reads = true,
                          .log_end = ledger.cluster().log_position,
-                         .failed_reads = reread.segments,
-                         .judges = writer.readable()};
+                         .judges = writer.readable(),
+                         .failed_reads = reread.segments};
     reread.spread.emplace(writer.root, 0, 1, [task](const Portion&) { return Task(task); });
   }
   if (!reread.spread->advance(state_.tasks, state_.now, reread.hopeless() ? hopeless_rest : 0ms))

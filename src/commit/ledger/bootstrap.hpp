@@ -27,8 +27,8 @@ struct Remains {
   Incarnation last_incarnation = 0;  ///< The last in the log before this one.
   std::uint64_t log_position = 0;
   bool superseded = false;    ///< The log has another cluster of this incarnation or a later one.
-  std::vector<Group> groups;  ///< The last catalog's, if a node has kept them.
   bool entered = false;       ///< The log has the new catalog's own entry.
+  std::vector<Group> groups;  ///< The last catalog's, if a node has kept them.
   std::map<Incarnation, std::set<TxnId>> adopted;  ///< What each has said that it took over.
   std::map<TxnId, Incarnation> last_revised;       ///< Who last logged a mark, loss or prune of the version.
 

@@ -2,7 +2,7 @@
 
 #include "client/segments/segment_reader.hpp"
 #include "format/shard.hpp"
-#include "node/shards/staged_copies.hpp"
+#include "node/common/staged_copies.hpp"
 
 namespace cairn::node {
 namespace {

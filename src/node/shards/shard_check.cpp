@@ -9,7 +9,7 @@
 #include "format/frame.hpp"
 #include "format/parity.hpp"
 #include "node/common/peer_protocol.hpp"
-#include "node/shards/staged_copies.hpp"
+#include "node/common/staged_copies.hpp"
 
 namespace cairn::node {
 namespace {

@@ -5,7 +5,7 @@
 #include "format/frame.hpp"
 #include "format/pack_numbers.hpp"
 #include "node/common/budget_wait.hpp"
-#include "node/shards/staged_copies.hpp"
+#include "node/common/staged_copies.hpp"
 
 namespace cairn::node {
 namespace {

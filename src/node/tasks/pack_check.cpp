@@ -11,7 +11,7 @@
 #include "format/entry.hpp"
 #include "format/frame.hpp"
 #include "format/slot_table.hpp"
-#include "node/shards/staged_copies.hpp"
+#include "node/common/staged_copies.hpp"
 #include "node/tasks/log_tasks.hpp"
 
 namespace cairn::node {

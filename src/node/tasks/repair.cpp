@@ -14,7 +14,7 @@
 #include "format/parity.hpp"
 #include "format/shard.hpp"
 #include "node/common/peer_protocol.hpp"
-#include "node/shards/staged_copies.hpp"
+#include "node/common/staged_copies.hpp"
 
 namespace cairn::node {
 namespace {

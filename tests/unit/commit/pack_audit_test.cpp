@@ -101,7 +101,7 @@ TEST_P(FailedReads, NoBadPackThatWasReportedIsClearedAndAllEndWell) {
   bool takes_uploads = true;
   look = [&](const CheckTask& task) {
     const TxnId txn = task.portion.root.segment.id.pack.txn;
-    const TaskResult failed{failure(Errc::unavailable, "no answer")};
+    TaskResult failed{failure(Errc::unavailable, "no answer")};
     if (outage) return failed;
     EXPECT_TRUE(!task.mends || ever_bad.contains(txn)) << "an outage has led to an upload";
     if (!bad.contains(txn) || !(task.reads || task.suspects.contains({txn}))) return TaskResult{};
