@@ -67,7 +67,8 @@ A script that mixes lone `put`s with launches under other tokens would otherwise
 - A fresh start outside batch jobs whose own IDs come from a clock.
 - A job whose sources are the restart point and a later unfit version continues the restart point. That is the way to redo a step, and it abandons nothing fit.
 
-A refusal comes at the save, after the work. So the upgrade notes matter, and the message names the flag.
+A save is refused at its commit, and not at its start, only if things change meanwhile: a restore stays torn, or a version that it passes over is marked fit. 0.6.0 gave an own ID a false parent there.
+Otherwise a refusal comes at the save, after the work. So the upgrade notes matter, and the message names the flag.
 
 ## The upgrade
 

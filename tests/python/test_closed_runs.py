@@ -15,7 +15,8 @@ STORES = 24
 
 
 def takes(run: cairn.Run) -> bool:
-    with contextlib.suppress(cairn.Refused), run.begin_next(cairn.Participant(0, 1, "next")) as tx:
+    me = cairn.Participant(0, 1, "next")
+    with contextlib.suppress(cairn.Refused), run.begin_next(me, history="trust") as tx:
         tx.put("state", b"next")
     return run.newest() == 2
 
