@@ -8,7 +8,7 @@ import pytest
 from faults.cluster import ROOT, Cluster, copy_tree, wait_for
 from faults.sample import SAMPLES
 from faults.tarball import unpack
-from support import NOT_FOUND, REFUSED, Start, check, drain_held, keep_unpersisted, put
+from support import NOT_FOUND, REFUSED, UNAVAILABLE, Start, check, drain_held, keep_unpersisted, put
 
 NODES = range(4)
 FLAGS = ("--nodes", len(NODES), "--capacity", "256MiB")
@@ -63,6 +63,32 @@ def test_a_new_cluster_leaves_anothers_folders_alone(start: Start, tmp_path: Pat
     set_line(cluster, "cluster", own)
     set_line(cluster, "url", f'url = "{first}"')
     cluster.up()
+    check(cluster, "r", 1, 1000)
+
+
+def test_folders_that_all_lost_their_marks_do_not_confirm_each_other(start: Start, tmp_path: Path) -> None:
+    cluster = start(*FLAGS, "--archive", tmp_path / "first")
+    put(cluster, "r", 1, 1000)
+    own = line_of(cluster.dir / "cluster.toml")
+
+    def start_unmarked() -> None:
+        cluster.kill(*NODES)
+        for node in NODES:
+            (cluster.node_dir(node) / "node-name").write_bytes(b"damaged")
+            (cluster.dir / "logs" / f"node-{node}.log").unlink()
+            cluster.start_node(node)
+        wait_for("their wait", lambda: all(
+            "node-name is lost" in log.read_text() for log in cluster.dir.glob("logs/node-*.log")))
+
+    set_line(cluster, "cluster", init_anew(cluster, tmp_path / "spare", tmp_path / "second"))
+    start_unmarked()
+    cluster.run("newest", "r", "--timeout", "3s", code=UNAVAILABLE)
+    assert all((cluster.node_dir(node) / "node-name").read_bytes() == b"damaged" for node in NODES)
+
+    # With their own line, and the archive lost too, they go on at the owner's word.
+    set_line(cluster, "cluster", own)
+    start_unmarked()
+    cluster.run("recover", "--yes")
     check(cluster, "r", 1, 1000)
 
 

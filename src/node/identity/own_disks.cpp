@@ -182,6 +182,10 @@ OwnDisks::Claim OwnDisks::claim() const {
     if (claim.marks > worst.marks) worst = claim;
   };
   for (const Place& disk : disks_) add(claim_of(disk));
+  const auto is_marked = [](const Place& place) { return place.mark && place.mark->id != 0; };
+  if (worst.marks == Marks::lacking && is_always_marked(config_.name) && !is_marked(folder_) &&
+      std::ranges::none_of(disks_, is_marked))
+    worst.marks = Marks::lost;
   // These cover the folders of earlier releases, which have no mark.
   if (upgrade::is_old(folder_.path)) add(claim_of_earlier_release(folder_.path));
   auto map = attempt([&] { return read_sealed<commit::ClusterMap>(map_file(folder_.path)); });

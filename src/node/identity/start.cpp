@@ -236,8 +236,10 @@ std::string Start::explain(Decision decision, const Answers& answers) const {
     case Decision::await_confirmation:
       return fmt::format(
           "node {} waits for the archive or the other nodes to confirm that {} is this cluster's; if it is "
-          "left from another, move it aside",
-          self_, names_.rbegin()->second.string());
+          "left from another, move it aside{}",
+          self_, names_.rbegin()->second.string(),
+          claim_.marks == Marks::lost ? ". Its file node-name is lost; if all are, run `cairn recover --yes`"
+                                      : "");
     case Decision::await_mount:
       return fmt::format("node {} waits, since {}", self_,
                          awaited_ ? awaited_->describe(own_.folder) : disks_.value().unmounted().front());

@@ -34,6 +34,9 @@ Decision judge_named(const Evidence& evidence) {
   if (archive == ArchiveSays::stranger) return Decision::refuse_archive;
   if (!evidence.votes) return Decision::ask_votes;
   const Votes& votes = *evidence.votes;
+  // Another cluster's leftovers would agree with each other too.
+  if (evidence.marks == Marks::lost && !votes.one_serves && !evidence.recovering)
+    return Decision::await_confirmation;
   const bool differs = archive == ArchiveSays::backup || archive == ArchiveSays::older;
   if (differs ? votes.most_of_all : votes.most_who_answer) return Decision::serve;
   // Too few folders are left to be most. That takes the operator's word, and the catalog's for an archive.
@@ -47,7 +50,7 @@ Decision judge_named(const Evidence& evidence) {
 
 Decision judge_start(const Evidence& evidence) {
   if (evidence.marks == Marks::foreign) return Decision::refuse_marks;
-  if (evidence.for_job && evidence.marks == Marks::lacking) return Decision::refuse_used_folder;
+  if (evidence.for_job && evidence.marks != Marks::own) return Decision::refuse_used_folder;
   if (evidence.mounted != Mounted::yes) return Decision::await_mount;
   if (evidence.for_job || evidence.contents == Contents::nameless) return Decision::serve;
   return evidence.contents == Contents::blank ? judge_blank(evidence) : judge_named(evidence);

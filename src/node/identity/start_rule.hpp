@@ -10,6 +10,7 @@ namespace cairn::node {
 enum class Marks : std::uint8_t {
   own,      ///< Each place is blank, or is marked as this node's of this cluster.
   lacking,  ///< A used place has none. It is damaged, or of a release up to 0.3.0.
+  lost,     ///< No place has one, though every folder of this cluster was given one.
   foreign,  ///< One is another cluster's or another node's.
 };
 

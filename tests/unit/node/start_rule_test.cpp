@@ -27,7 +27,7 @@ void for_all_evidence(const std::function<void(const Evidence&)>& check) {
     Digits in{number};
     const Evidence evidence{
         in.flag(),
-        in.next<Marks>(3),
+        in.next<Marks>(4),
         in.next<Mounted>(4),
         in.next<Contents>(3),
         in.flag(),
@@ -67,6 +67,7 @@ Decision by_the_table(const Evidence& all) {
       {blank, await_nodes},
       {all.archive == own, serve},
       {all.archive == stranger, refuse_archive},
+      {all.marks == Marks::lost && !votes.one_serves && !all.recovering, await_confirmation},
       {all.archive == backup && (votes.most_of_all || by_word), serve},
       {all.archive == older && (votes.most_of_all || (by_word && votes.one_serves)), serve},
       {all.archive == backup || all.archive == older, await_confirmation},
