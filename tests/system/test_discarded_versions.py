@@ -25,12 +25,12 @@ def back_up(cluster: Cluster, archive: Path, name: str) -> Path:
     return archive.with_name(name)
 
 
-def go_back(cluster: Cluster, archive: Path, backup: Path, name: str) -> Path:
+def go_back(cluster: Cluster, archive: Path, backup: Path, name: str, *flags: str) -> Path:
     """Recovers from a copy of the backup. Returns the archive that it had, which gets that name."""
     cluster.wipe(*NODES)
     left = archive.rename(archive.with_name(name))
     shutil.copytree(backup, archive, symlinks=True)
-    rebuild(cluster)
+    rebuild(cluster, *flags)
     return left
 
 
@@ -108,11 +108,11 @@ def test_the_mend_holds_if_all_disks_are_lost_right_after_the_order(start: Start
         (1, True, False)]
 
 
-def rebuild(cluster: Cluster) -> None:
+def rebuild(cluster: Cluster, *flags: str) -> None:
     """Recovers on empty disks. Some may be gone already."""
     cluster.wipe(*(node for node in NODES if cluster.node_dir(node).exists()))
     cluster.up()
-    cluster.run("recover", "--yes")
+    cluster.run("recover", "--yes", *flags)
 
 
 def recovered(start: Start, archive: Path) -> Cluster:
@@ -167,7 +167,7 @@ def test_the_archive_of_a_cluster_that_was_recovered_from_a_copy_is_refused(star
     cluster = recovered(start, archive)
     rebuild(cluster)
     other = start("--nodes", len(NODES), "--capacity", "128MiB", "--archive", theirs)
-    go_back(other, theirs, archive.with_name("backup"), "unused")
+    go_back(other, theirs, archive.with_name("backup"), "unused", "--trial")
     if not idle:
         persist_own(other, 2)
     other.down()

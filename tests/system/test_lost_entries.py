@@ -39,9 +39,9 @@ def lose(cluster: Cluster, *files: Path) -> None:
         file.unlink()
 
 
-def recover(cluster: Cluster) -> str:
+def recover(cluster: Cluster, *flags: str) -> str:
     cluster.up()
-    return cluster.run("recover", "--yes").err
+    return cluster.run("recover", "--yes", *flags).err
 
 
 def test_a_version_outlives_its_entry(cluster: Cluster, archive: Path) -> None:
@@ -133,7 +133,7 @@ def test_a_mark_whose_entry_a_trial_has_replaced_is_logged_again(cluster: Cluste
     cluster.run("mark", "r", 2, "unfit")
     wait_for("the mark in the log", lambda: fit_in_archive() == "1\n")
     wait_for("the notes to go", lambda: not list(cluster.dir.glob("node-*/committed/*")))
-    recover(trial)
+    recover(trial, "--trial")
     trial.down()
     cluster.down()
     shutil.copytree(tmp_path / "copy", archive, ignore=shutil.ignore_patterns(".Upload*"), dirs_exist_ok=True)
