@@ -24,6 +24,8 @@ A folder of an earlier release has no line, and its own cluster must still open 
 
 Two clusters that are both of earlier releases are told apart only as before, until each has started once with this one.
 A mark that is damaged or was never written proves nothing, since one bad sector must not end a node. The archive and the votes then decide as before, and the tests of those guards now delete the mark first.
+A tester (a model) damaged the marks of all four nodes. Their folders then voted for each other, a new cluster answered from them, and it wrote its own line, which locked their owner out.
+So where a `c7-` cluster finds no mark at all in a used node's places, it needs the archive, a node that already serves, or `cairn recover`.
 
 ### The deleted run
 
@@ -47,7 +49,7 @@ The first version had no way to prepare an archive for a name of one's own, and 
 ## One rule
 
 Five classes judged a start, in an order that only `serve` knew. Three had a waiting server of their own, two had their own client for the other nodes, and no decision could be tested without a cluster.
-Now `judge_start` maps evidence to a decision, `Start` gathers the evidence, and one server waits. A test compares the rule with a table of 23 rows over all 2.7 million combinations.
+Now `judge_start` maps evidence to a decision, `Start` gathers the evidence, and one server waits. A test compares the rule with a table of 24 rows over all 3.5 million combinations.
 The reasons for the guards are in [blank-folders.md](blank-folders.md) and [wrong-disks.md](wrong-disks.md).
 
 The archive's word and the nodes' answers are optional parts of the evidence, and the rule names the one that it needs next. That keeps the two orders that matter.
