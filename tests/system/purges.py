@@ -59,9 +59,9 @@ def push_out(cluster: Cluster) -> None:
         put(cluster, "other", version, 8 * MiB)
 
 
-def block_uploads(cluster: Cluster) -> Path:
+def block_uploads(cluster: Cluster, of: list[Path] | None = None) -> Path:
     """Deletes the one version's packs, and puts a file in their folder's place, so that they stay away."""
-    folder, = {pack.parent for pack in packs(cluster)}
+    folder, = {pack.parent for pack in of or packs(cluster)}
     shutil.rmtree(folder)
     folder.touch()
     return folder

@@ -120,8 +120,10 @@ def test_what_is_drained_again_is_repaired_meanwhile(cluster: Cluster, first_los
 
 def test_advice_does_not_count_what_is_kept_as_free(cluster: Cluster) -> None:
     put_persisted(cluster, 1, 40 * MiB)
+    first = packs(cluster)
+    put_persisted(cluster, 2, 1)  # A large restart point would have to be read back first.
     assert not cluster.json("advise", "other", "40MiB")["must_wait"]
-    block_uploads(cluster)
+    block_uploads(cluster, first)
     cluster.run("evict", "r", 1, code=REFUSED)
     wait_for("the advice to change", lambda: bool(cluster.json("advise", "other", "40MiB")["must_wait"]))
     cluster.run("advise", "other", "40MiB", "--within", "1h", code=FULL)
