@@ -112,7 +112,7 @@ def rebuild(cluster: Cluster, *flags: str) -> None:
     """Recovers on empty disks. Some may be gone already."""
     cluster.wipe(*(node for node in NODES if cluster.node_dir(node).exists()))
     cluster.up()
-    cluster.run("recover", "--yes", *flags)
+    cluster.run("recover", "--yes", "--trust-jobs", *flags)
 
 
 def recovered(start: Start, archive: Path) -> Cluster:

@@ -143,6 +143,8 @@ def test_old_disks_and_a_still_older_archive_vouch_for_nobody(cluster: Cluster, 
     told = cluster.run("recover", "--older-archive", "--disks", "older", "--timeout", "3min").err
     assert '"ada"' in told and "pins may be missing" in told
     assert listed(cluster) == {"ada": "waiting"}
+    put(cluster, "r", 4, KiB, "--job", "old", code=REFUSED)
+    cluster.run("recover", "--trust-jobs")
     put(cluster, "r", 4, KiB, "--job", "old")
     cluster.run("get", "r", 1, "data", *ada, "--timeout", "10s", code=UNAVAILABLE)
     cluster.run("credential", "confirm")

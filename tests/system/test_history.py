@@ -212,7 +212,7 @@ def test_the_history_outlives_the_coordinator_and_the_catalog(start: Start, tmp_
     for node in range(4):
         shutil.rmtree(cluster.node_dir(node))
     cluster.up(code=None)
-    cluster.run("recover", "--yes")
+    cluster.run("recover", "--yes", "--trust-jobs")
     first.refused(300)
     second.save(300)
 

@@ -39,7 +39,7 @@ def test_a_fence_outlives_the_catalogs_without_a_version(start: Start, tmp_path:
     if lost == "one entry":
         entries_with_the_fence(archive)[0].unlink()
     cluster.up()
-    cluster.run("recover", "--yes")
+    cluster.run("recover", "--yes", "--trust-jobs")
     for job in ("old", "second", "the-heir"):
         assert "new job token" in put(cluster, "r", 3, KiB, "--job", job, code=REFUSED).err
     put(cluster, "r", 3, KiB, "--job", "third")
@@ -60,7 +60,7 @@ def test_a_batch_job_stays_shut_out_through_recoveries(start: Start, tmp_path: P
         cluster.kill(*NODES)
         cluster.wipe(*NODES[catalogs_left:])
         cluster.up(code=None)
-        cluster.run("recover", "--yes")
+        cluster.run("recover", "--yes", "--trust-jobs")
         assert "from this batch job" in put(cluster, "r", 2, KiB, "--job", launch, code=REFUSED).err
     cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", "last", "--take-over")
     put(cluster, "r", 2, KiB, "--job", "next")
@@ -80,7 +80,7 @@ def test_a_fence_that_only_lost_catalogs_had_holds(start: Start, tmp_path: Path,
     cluster.wipe(*NODES[catalogs_left:])
     (tmp_path / "away").rename(archive)
     cluster.up()
-    cluster.run("recover", "--yes")
+    cluster.run("recover", "--yes", "--trust-jobs")
     put(cluster, "r", 2, KiB, "--job", "old", code=REFUSED)
     put(cluster, "other", 2, KiB, "--job", "owner", code=0 if catalogs_left == 2 else REFUSED)
     put(cluster, "r", 2, KiB, "--job", "new")

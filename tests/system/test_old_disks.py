@@ -115,6 +115,8 @@ def test_hosts_remember_a_commit_that_the_archive_never_heard_of(cluster: Cluste
     cluster.run("recover", "--disks", "older")
     assert newest(cluster, "r") == 1
     assert "cannot tell" in cluster.run("outcome", "r", 2, "--job", "job", code=1).err
+    assert "--trust-jobs" in put(cluster, "r", 3, KiB, "--job", "job", "--history", "trust", code=REFUSED).err
+    cluster.run("recover", "--trust-jobs")
     put(cluster, "r", 3, KiB, "--job", "job", "--history", "trust")
     cluster.kill(*NODES)
     start_all(cluster)
@@ -192,6 +194,39 @@ def test_old_disks_in_turn_leave_the_restart_point_readable(cluster: Cluster, tm
         cluster.start_node(node)
         cluster.run("wait")
     check(cluster, "rotten", 1, 3 * MiB)
+
+
+def test_a_job_that_was_fenced_in_an_outage_stays_out(cluster: Cluster, tmp_path: Path) -> None:
+    with outage(cluster):
+        put(cluster, "r", 2, KiB, "--job", "second", "--history", "trust")
+        cluster.run("restore", "r", "restart", tmp_path / "tree", "--job", "heir", "--take-over")
+        put(cluster, "r", 3, KiB, "--job", "second", code=REFUSED)
+        cluster.kill(*NODES)
+    lose_buffer(cluster)
+    for flags in [], ["--history", "trust"]:
+        put(cluster, "r", 3, KiB, "--job", "second", *flags, code=REFUSED)
+    cluster.run("restore", "r", "restart", tmp_path / "again", "--job", "third")
+    put(cluster, "r", 3, KiB, "--job", "third")
+    put(cluster, "new", 1, KiB, "--job", "fourth")
+
+
+def test_so_does_one_that_old_disks_and_an_older_archive_do_not_know_as_fenced(cluster: Cluster,
+                                                                               tmp_path: Path) -> None:
+    with cluster.paused(*NODES):
+        copy_tree(tmp_path / "archive", tmp_path / "backup")
+    save(cluster, 2, "--job", "old", "--history", "trust")
+    old = snapshot_all(cluster)
+    save(cluster, 3, "--job", "new", "--take-over", "--history", "trust")
+    put(cluster, "r", 4, KiB, "--job", "old", code=REFUSED)
+    put_back(cluster, old)
+    shutil.rmtree(tmp_path / "archive")
+    (tmp_path / "backup").rename(tmp_path / "archive")
+    start_all(cluster)
+    await_problem(cluster, "the archive is behind")
+    assert OLDER in cluster.run("recover", "--older-archive", code=REFUSED).err
+    cluster.run("recover", "--older-archive", "--disks", "older")
+    put(cluster, "r", 4, KiB, "--job", "old", code=REFUSED)
+    assert newest(cluster, "r") == 2
 
 
 def test_outcome_denies_no_commit_that_a_recovery_may_have_forgotten(cluster: Cluster) -> None:

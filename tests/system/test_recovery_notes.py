@@ -54,6 +54,7 @@ def test_so_may_one_that_the_archive_had_not_heard_of(start: Start) -> None:
     assert "cannot tell" in cluster.run("outcome", "r", 1, "--job", "the-writer", "--attempt", 1, code=1).err
     assert "cannot tell" in cluster.run("outcome", "r", 3, "--job", "unheard", code=1).err
     assert "cannot tell" in cluster.run("outcome", "r", 1, "--job", "unheard", code=1).err
+    cluster.run("recover", "--trust-jobs")
     put(cluster, "r", 2, KiB, "--job", "next", "--history", "trust")
     assert "cannot tell" in cluster.run("outcome", "r", 3, "--job", "next", code=1).err
     cluster.run("persist", "r", 2)

@@ -29,7 +29,7 @@ def roll_back_all(cluster: Cluster, old: list[Path]) -> None:
     for node in NODES:
         cluster.roll_back(node, old[node])
     cluster.up()
-    cluster.run("recover", "--disks", "older")
+    cluster.run("recover", "--disks", "older", "--trust-jobs")
 
 
 def test_lost_versions_are_an_error_until_a_recovery(cluster: Cluster) -> None:
