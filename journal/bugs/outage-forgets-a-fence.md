@@ -9,3 +9,4 @@
 - **Cost.** A job that outlives the buffer needs a new token. A token that never reached the archive is still not known.
 - **Tests.** `test_a_fence_that_only_lost_catalogs_had_holds`, `Surviving.*Fence*`.
 - **Later.** [The bulletin](../bulletin.md) takes each fence and its new owner to the archive at once: `test_a_fence_that_the_log_lacks_outlives_the_catalogs`. What is left is a job that both began and lost its run in an outage.
+- **Ended** by [the rules on old disks and forgetful recoveries](../old-disks.md): `test_a_job_that_was_fenced_in_an_outage_stays_out`.
