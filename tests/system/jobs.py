@@ -39,7 +39,7 @@ class Jobs:
 
     def cairn(self, *words: object, code: int | None = 0) -> Command:
         """A command outside any job."""
-        return self.spawn("cairn", *words, "--archive", self.archive).finish(code)
+        return self.spawn("cairn", *words, "--archive", self.archive, "--timeout", "3m").finish(code)
 
     def versions(self, run: str = "sim") -> dict[int, dict[str, Any]]:
         """The readable ones."""

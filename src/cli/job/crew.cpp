@@ -7,8 +7,8 @@
 namespace cairn::cli::job {
 namespace {
 
-/// With no new agent for so long, those that are missing are not waited for.
-constexpr Millis longest_lag = 10s;
+/// With no new agent for this part of the timeout, those that are missing are not waited for.
+constexpr int lag_divisor = 6;
 /// A launch that fails is repeated in so many parts, which finds a dead host among 1,000 in two more.
 constexpr std::size_t parts_of_failed = 32;
 
@@ -132,7 +132,7 @@ std::vector<Offer> Crew::gather(Millis timeout, const std::function<void()>& che
   launch_in_parts(allocation_.hosts(), 1);
   for (Instant first_due = after(timeout);;) {
     const bool joined = last_news_ != Instant::max();
-    const bool late = Clock::now() >= (joined ? last_news_ + std::min(longest_lag, timeout) : first_due);
+    const bool late = Clock::now() >= (joined ? last_news_ + timeout / lag_divisor : first_due);
     bool settled = true;
     for (std::size_t number = 0, count = launches_.size(); number < count; ++number) {
       Launch& one = launches_[number];

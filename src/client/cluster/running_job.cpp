@@ -6,6 +6,8 @@
 #include "archive/call_thread.hpp"
 #include "archive/names.hpp"
 #include "base/crc32c.hpp"
+#include "base/interrupt.hpp"
+#include "client/cluster/protocol.hpp"
 #include "client/cluster/session.hpp"
 
 namespace cairn::client {
@@ -14,7 +16,21 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* folder_start = "job-";
-constexpr Millis answer_wait = 3s;
+constexpr NodeId most_asked = 5;
+
+// Any node will do. A buffer that is only between two coordinators must not be passed over for older
+// versions.
+bool answers(const ClientConfig& config, Millis wait) {
+  Session session(config, 1);
+  const auto nodes = static_cast<NodeId>(config.nodes.size());
+  const NodeId first = session.contact();
+  std::vector<std::future<Result<commit::ClusterMap>>> calls;
+  calls.reserve(most_asked);
+  for (NodeId turn = 0; turn < std::min(nodes, most_asked); ++turn)
+    calls.push_back(
+        session.links.start((first + turn) % nodes, Lane::small, protocol::GetMap{}, {wait, wait}));
+  return std::ranges::any_of(calls, [](auto& call) { return await(call).ok(); });
+}
 
 fs::path parent_of_folders(const ArchiveConfig& archive) {
   if (!archive.url.starts_with("s3://")) return archive.url;
@@ -57,9 +73,10 @@ std::optional<fs::path> find_running_job(const ArchiveConfig& archive, Millis ti
   });
   if (!found.ok() || found.value().empty()) return std::nullopt;
   const fs::path file = found.value();
-  const auto asked =
-      attempt([&] { Session(load_client_config(file), 1).ask(commit::query::Health{}, {answer_wait}); });
-  if (asked.ok()) return file;
+  if (auto lives =
+          attempt([&] { return answers(load_client_config(file), std::max<Millis>(timeout / 20, 1s)); });
+      lives.ok() && lives.value())
+    return file;
   std::fputs(
       "cairn: the buffer of this archive's last job does not answer, so only persisted versions are shown\n",
       stderr);
