@@ -41,6 +41,8 @@ Nodes die with their agent by the kernel's hand. An agent leaves when the job's 
 ## What a real Slurm taught
 
 - `scancel` and the time limit signal every process of every step, and `srun` then says that it forces the step's end. In 22.05 the tasks still have until `KillWait`. So agents and nodes ignore the job's signals.
+- The batch script's shell dies of that SIGTERM, unless it has a trap or has used `exec`, and Slurm then kills whatever it can find of the script's processes. A line in the guide would not have made the default safe.
+  So agents that have had SIGTERM and then lose their job close the buffer themselves.
 - After a host's death, the retry's `srun` waited for ever. The dead step keeps its cores until Slurm gives the host up, so retries get `SLURM_OVERLAP=1`.
   The first guess, that Open MPI waited for a daemon on the dead host, was wrong.
 

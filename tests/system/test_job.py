@@ -233,6 +233,17 @@ def test_it_waits_for_the_archive_while_others_read_its_buffer(jobs: Jobs) -> No
     assert jobs.versions()[1]["state"] == "persisted" and jobs.versions()[1]["pinned"]
 
 
+def test_when_the_scheduler_ends_all_the_nodes_persist_without_their_job(jobs: Jobs) -> None:
+    job = jobs.start(f"{HOLD_DRAIN}; {saves(1, 2)}; {WAIT}", **in_slurm("c[1-4]"))
+    jobs.await_file("ready", job)
+    jobs.signal(signal.SIGTERM)
+    job.kill()
+    free_drain(jobs)
+    wait_for("the nodes to end", lambda: not jobs.processes())
+    assert jobs.run(resume(2)).err == "" and list(jobs.versions()) == [1, 2]
+    jobs.check_clean()
+
+
 def test_a_second_interrupt_gives_up_and_names_the_loss(jobs: Jobs) -> None:
     job = jobs.start(f"{HOLD_DRAIN}; {saves(1)}; trap 'echo >told; exit' INT; {WAIT}")
     jobs.await_file("ready", job)

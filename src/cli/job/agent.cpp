@@ -3,6 +3,7 @@
 #include <netdb.h>
 
 #include <cstring>
+#include <ranges>
 #include <semaphore>
 
 #include "base/own_addresses.hpp"
@@ -10,6 +11,7 @@
 #include "cli/common/spawn.hpp"
 #include "cli/job/allocation.hpp"
 #include "cli/job/child.hpp"
+#include "cli/job/closing.hpp"
 #include "cli/job/protocol.hpp"
 #include "cli/job/scratch.hpp"
 #include "cli/local/folder.hpp"
@@ -21,6 +23,11 @@ namespace cairn::cli::job {
 namespace {
 
 namespace fs = std::filesystem;
+
+/// A scheduler's SIGTERM reaches some hosts so much later than it has killed the job's process.
+constexpr Millis signal_lag = 2s;
+
+std::atomic<bool> terminated = false;
 
 std::set<std::string> addresses_of(const std::string& name) {
   const addrinfo hints{.ai_socktype = SOCK_STREAM};
@@ -44,9 +51,9 @@ bool proves_death(const Status& failure) {
 
 class Agent {
  public:
-  Agent(const fs::path& shared, std::uint32_t launch)
+  Agent(const fs::path& shared, Invitation invitation, std::uint32_t launch)
       : shared_(shared),
-        invitation_(serial::decode<Invitation>(read_file(shared / invitation_file))),
+        invitation_(std::move(invitation)),
         state_{random_u64(), launch, {.name = listed_name()}},
         network_(invitation_.secret, 1, invitation_.tls),
         leader_(network_.connect(invitation_.leader,
@@ -64,7 +71,11 @@ class Agent {
     for (Instant end = after(patience); Clock::now() < end; (void)news_.try_acquire_for(beat_period)) {
       note_ended_nodes();
       auto orders = report();
-      if (orders.ok() ? orders.value().leave : proves_death(orders.failure())) break;
+      if (orders.ok() && orders.value().leave) break;
+      if (!orders.ok() && proves_death(orders.failure())) {
+        finish_alone();
+        break;
+      }
       if (!orders.ok()) {
         std::this_thread::sleep_for(50ms);
         continue;
@@ -86,6 +97,15 @@ class Agent {
  private:
   Result<Orders> report() { return net::start(*leader_, state_, 2 * beat_period).get(); }
 
+  void finish_alone() {
+    if (nodes_.empty() ||
+        !wait_until(after(invitation_.scheduled ? signal_lag : 0ms), [] { return terminated.load(); }))
+      return;
+    const auto own = nodes_ | std::views::keys;
+    // The next job reports what comes of a failure.
+    (void)attempt([&] { close_in_place_of_job(shared_, {own.begin(), own.end()}, longest_cut); });
+  }
+
   void make_offer() {
     Offer& offer = state_.offer;
     offer.address = {reachable_address(invitation_.interface), ports_.claim(2 * most_nodes_on_host)};
@@ -105,10 +125,7 @@ class Agent {
         nodes_.try_emplace(
             node,
             Words{own_program(), "node", "--config", shared_ / cluster_file, "--node", std::to_string(node)},
-            Child::Options{.variables = invitation_.variables,
-                           .log = log_of(node),
-                           .deaf = true,
-                           .on_our_death = SIGKILL});
+            Child::Options{.log = log_of(node), .deaf = true, .on_our_death = SIGKILL});
       });
       if (!started.ok()) state_.ended[node] = started.failure().message;
     }
@@ -153,7 +170,10 @@ std::string reachable_address(const std::string& interface) {
 
 void run_agent(const fs::path& shared, std::uint32_t launch) {
   for (const int number : job_signals) std::signal(number, SIG_IGN);
-  Agent(shared, launch).serve();
+  std::signal(SIGTERM, [](int) { terminated = true; });
+  auto invitation = serial::decode<Invitation>(read_file(shared / invitation_file));
+  for (const auto& [name, value] : invitation.variables) setenv(name.c_str(), value.c_str(), 1);
+  Agent(shared, std::move(invitation), launch).serve();
 }
 
 }  // namespace cairn::cli::job

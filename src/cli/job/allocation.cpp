@@ -55,6 +55,7 @@ Allocation::Allocation(const std::optional<HostList>& chosen) : Allocation() {
     for (std::size_t place = 0; place < words.size(); place += 2) listed_.push_back(words[place]);
   }
   if (!listed_.empty()) hosts_ = distinct(listed_);
+  chosen_ = chosen.has_value();
   if (!chosen) return;
   if (chosen->empty()) fail(Errc::invalid, "--hosts names no host");
   hosts_ = distinct(*chosen);
@@ -83,7 +84,8 @@ bool Allocation::launches_groups() const {
 }
 
 Words Allocation::launcher(const HostList& hosts, const Words& program) const {
-  if (is_local()) return program;
+  // Only a step of their own lets the nodes outlast the batch script when Slurm ends the job.
+  if (is_local() && (scheduler_ != Scheduler::slurm || chosen_)) return program;
   const std::string count = std::to_string(hosts.size());
   Words words;
   switch (scheduler_) {

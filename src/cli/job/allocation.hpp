@@ -23,6 +23,7 @@ class Allocation {
   /// Whether there is neither a scheduler nor another host, so that nothing need come over a network.
   bool is_private() const { return scheduler_ == Scheduler::none && is_local(); }
   bool is_local() const;
+  bool has_scheduler() const { return scheduler_ != Scheduler::none; }
   /// "Slurm job 12 of ada on c1".
   std::string name() const;
 
@@ -39,7 +40,8 @@ class Allocation {
 
   Scheduler scheduler_ = Scheduler::none;
   std::string id_;
-  HostList listed_;  ///< As the scheduler numbers them.
+  bool chosen_ = false;  ///< The user has named the hosts.
+  HostList listed_;      ///< As the scheduler numbers them.
   HostList hosts_;
 };
 

@@ -2,15 +2,14 @@
 
 #include <unistd.h>
 
-#include "base/interrupt.hpp"
 #include "base/units.hpp"
 #include "catalog/head.hpp"
 #include "cli/admin/members.hpp"
 #include "cli/common/output.hpp"
 #include "cli/common/waiting.hpp"
+#include "cli/job/closing.hpp"
 #include "cli/job/losses.hpp"
 #include "client/cluster/poll.hpp"
-#include "client/cluster/protocol.hpp"
 #include "client/cluster/recover.hpp"
 #include "client/cluster/running_job.hpp"
 
@@ -73,6 +72,7 @@ JobBuffer::JobBuffer(Request request, const Signals& signals)
   const Progress progress("starting the buffer");
   Invitation invitation{
       .tls = request_.fresh.tls, .folder = request_.folder, .interface = request_.interface};
+  invitation.scheduled = request_.allocation.has_scheduler();
   if (invitation.interface.empty() && request_.allocation.is_private()) invitation.interface = "lo";
   if (request_.fresh.archive.url.starts_with("s3://")) invitation.variables = archive_variables();
   crew_.emplace(request_.allocation, shared_.path, invitation);
@@ -150,7 +150,7 @@ void JobBuffer::close(const std::function<bool()>& is_late) {
   std::error_code ignored;
   fs::remove(client_file(), ignored);
   claim_.buffer_closed();
-  if (const auto left = attempt([this] { leave_handover(); }); !left.ok()) {
+  if (const auto left = attempt([this] { leave_handover(*session_, request_.terms.timeout); }); !left.ok()) {
     tell(
         "every version is persisted, but the archive could not be told so, and the next job needs "
         "--accept-loss: " +
@@ -173,8 +173,7 @@ void JobBuffer::await_archive(const std::function<bool()>& is_late) {
   };
   client::poll(Millis::max(), [&] {
     auto answer = attempt([&] { return session_->ask(query::WindUp{is_late(), true}, {0ms}); });
-    if (answer.ok() ? answer.value().waits_for.empty() : answer.failure().message == commit::closed_message)
-      return true;
+    if (has_closed(answer)) return true;
     if (!answer.ok() && answer.failure().message == commit::superseded_message)
       give_up("another job has taken its archive");
     if (signals_.interrupts() > interrupts) give_up("it was interrupted");
@@ -192,17 +191,6 @@ void JobBuffer::await_archive(const std::function<bool()>& is_late) {
       give_up("too many of its nodes are gone");
     return false;
   });
-}
-
-void JobBuffer::leave_handover() {
-  client::Links& links = session_->links;
-  client::Retry retry({request_.terms.timeout});
-  for (NodeId node = links.map()->coordinator;; node = links.next_usable(node)) {
-    const auto reply =
-        await(links.start(node, client::Lane::small, protocol::LeaveHandover{}, {Millis::max(), 2s}));
-    if (reply.ok()) return;
-    retry.again(reply.failure());
-  }
 }
 
 }  // namespace cairn::cli::job

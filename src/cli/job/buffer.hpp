@@ -48,7 +48,6 @@ class JobBuffer {
   ClusterConfig configure(const Layout& layout);
   void await_service();
   void await_archive(const std::function<bool()>& is_late);
-  void leave_handover();
 
   const Request request_;
   const Signals& signals_;

@@ -28,6 +28,7 @@ struct Invitation {
   std::string folder;                            ///< If empty, each host's temporary folder.
   std::string interface;                         ///< If empty, that of the host's name.
   std::map<std::string, std::string> variables;  ///< What the nodes need of the job's environment.
+  bool scheduled = false;
 };
 
 /// What a host has for the buffer.

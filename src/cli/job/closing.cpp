@@ -1,0 +1,52 @@
+#include "cli/job/closing.hpp"
+
+#include "archive/counter.hpp"
+#include "base/interrupt.hpp"
+#include "cli/job/protocol.hpp"
+#include "client/cluster/protocol.hpp"
+
+namespace cairn::cli::job {
+namespace {
+
+constexpr Millis question_period = 500ms;
+/// The coordinator needs the others until its own agent has heard of the end.
+constexpr Millis linger = 4 * question_period;
+
+}  // namespace
+
+bool has_closed(Result<commit::Answer>& answer) {
+  return answer.ok() ? answer.value().waits_for.empty() : answer.failure().message == commit::closed_message;
+}
+
+void leave_handover(client::Session& session, Millis timeout) {
+  client::Links& links = session.links;
+  client::Retry retry({timeout});
+  for (NodeId node = links.map()->coordinator;; node = links.next_usable(node)) {
+    const auto reply =
+        await(links.start(node, client::Lane::small, protocol::LeaveHandover{}, {Millis::max(), 2s}));
+    if (reply.ok()) return;
+    retry.again(reply.failure());
+  }
+}
+
+void close_in_place_of_job(const std::filesystem::path& shared, const std::set<NodeId>& own, Millis limit) {
+  const ClusterConfig config = load_cluster_config(shared / cluster_file);
+  client::Session session(config.for_clients(), 1);
+  for (const Instant end = after(limit);; std::this_thread::sleep_for(question_period)) {
+    auto answer = attempt([&] { return session.ask(commit::query::WindUp{true, true}, {0ms}); });
+    if (has_closed(answer)) break;
+    if (Clock::now() >= end || (!answer.ok() && answer.failure().message == commit::superseded_message))
+      return;
+  }
+  if (!own.contains(session.links.map()->coordinator)) return std::this_thread::sleep_for(linger);
+  leave_handover(session, linger);
+  std::error_code ignored;
+  std::filesystem::remove_all(shared, ignored);
+  const auto archive = archive::open(config.archive);
+  if (auto counter = archive::read_counter(*archive, config.job.value().incarnation, {})) {
+    counter->released = true;
+    archive::write_counter(*archive, config.archive, *counter, {});
+  }
+}
+
+}  // namespace cairn::cli::job
