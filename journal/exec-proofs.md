@@ -50,6 +50,12 @@ Three wrong guesses stopped correct programs. Old scripts showed two, and readin
 - A file that only probed the folder passed for a first checkpoint with no end.
 - A rank that waited 2 s for its turn between two levels of one folder passed for one that had computed. Now only a meeting at which all have long been idle shows that, and files of one folder never count.
 
+A tester (a model) then found three ways in which this fell short:
+
+- A standing rule pruned the last whole version before the half turned unfit, and the next job took the run for one that had never got going. A version on probation now names the one before it in `cairn.needs`, and only a half with no parent lets a job start afresh.
+- A program whose end never comes deleted its first checkpoint just before the open that stopped it. The deletion now stops it.
+- On one rank, `chk.100.0` and `chk.100.1` each became a version, as each close is a meeting. With no barrier between, that now needs `--writers`.
+
 ## Two plain bugs
 
 - **Inodes.** Stubs on two file systems can share a number, and hosts number devices differently. The first rank to meet a file system now numbers it, by a link in the private folder.
@@ -57,7 +63,7 @@ Three wrong guesses stopped correct programs. Old scripts showed two, and readin
 
 ## What was run
 
-`test_exec_outcomes.py` has each of the 25 programs, and [the reference](../docs/reference/exec.md#what-nothing-can-tell) has the cases that nothing can tell. LAMMPS and MPI-IO ran on 64 ranks and restarted on 48, with the bytes of plain runs. GROMACS ran on 1, 2 and 3 ranks, and CP2K on 1 and 2. With a PME rank and no `--writers one`, GROMACS was stopped at its second checkpoint, and got the first back. Versions that 0.6.0 had stored restarted.
+`test_exec_outcomes.py` has each of the 25 programs, and [the reference](../docs/reference/exec.md#what-nothing-can-tell) has the cases that nothing can tell. LAMMPS and MPI-IO ran on 64 ranks and restarted on 48, with the bytes of plain runs. GROMACS ran on 1, 2 and 3 ranks, and CP2K on 1 and 2. With a PME rank and no `--writers one`, GROMACS was stopped at its second checkpoint, and got the first back. Versions that 0.6.0 had stored restarted. On two NFS clients, LAMMPS, p4est and MPI-IO restarted, and a shared file came back whole.
 
 ## Weak spots
 

@@ -70,19 +70,24 @@ bool Probation::begins_again(const std::string& name, int flags) const {
   return have_computed_ || idle > (job_.has_one_writer ? Millis(10s) : Millis(10min));
 }
 
+void Probation::check_has_sign(const std::string& name) const {
+  if (has_sign(job_)) return;
+  fail(Errc::refused, "{} seems to begin a second checkpoint, but the sign that --end names has not come; {}",
+       quote(name),
+       job_.settings.end == End::close
+           ? "--end close is for MPI_File_close by all ranks, so give --end the name of the file that is "
+             "closed last"
+           : "correct --end, or put first a --match for a file that each checkpoint has once");
+}
+
 void Probation::note_opening(const std::string& name, int flags) {
   if (stage_ == Stage::passed) return;
   const std::string kind = kind_of(name);
   if (stage_ == Stage::before_commit) {
     if (kinds_.empty()) first_kind_ = kind;
     kinds_.insert(kind);
-    if (!begins_again(name, flags) || has_sign(job_)) return;
-    fail(Errc::refused,
-         "{} seems to begin a second checkpoint, but the sign that --end names has not come; {}", quote(name),
-         job_.settings.end == End::close
-             ? "--end close is for MPI_File_close by all ranks, so give --end the name of the file that is "
-               "closed last"
-             : "correct --end, or put first a --match for a file that each checkpoint has once");
+    if (begins_again(name, flags)) check_has_sign(name);
+    return;
   }
   if (resumes() && !is_known(kind)) {
     stray_ = name;
@@ -109,7 +114,10 @@ void Probation::note_sign(const std::string& name) {
   // Under any other --end, each of a checkpoint's files may give a sign.
   const bool has_one_name = name == job_.settings.end_pattern;
   const bool has_files = job_.signs.opened > 0 || job_.settings.end == End::rename;
-  if (*was_prompt_ && has_files && !has_one_name && !is_known(kind_of(name)))
+  // With no barrier between, only --writers can say that the numbers in two names are not those of two parts.
+  const bool may_be_part = job_.has_one_writer && job_.settings.writers == Writers::unsaid &&
+                           job_.barriers == job_.committed_at.barriers && name != sign_;
+  if (*was_prompt_ && has_files && !has_one_name && (may_be_part || !is_known(kind_of(name))))
     fail_halved(quote(name) + " comes");
   stray_.clear();
 }
@@ -122,10 +130,11 @@ void Probation::note_renaming(const std::string& from, const std::string& to) {
 
 void Probation::note_deletion(const std::string& name, bool is_empty_and_saved) {
   if (name == stray_) stray_.clear();
-  // It was only a probe of the folder.
-  if (!have_computed_ && Clock::now() - busy_.time < straight_after && written_.erase(name) > 0 &&
-      written_.empty())
-    closed_.clear();
+  if (const auto top = matched_part(job_.settings.match.front(), name);
+      top && closed_.contains(kind_of(*top))) {
+    if (have_computed_ || Clock::now() - busy_.time > straight_after) check_has_sign(name);
+    if (written_.erase(name) > 0 && written_.empty()) closed_.clear();  // It was only a probe of the folder.
+  }
   // A program that makes room deletes the marker of a whole checkpoint first. Any other is a lock.
   if (is_empty_and_saved && !job_.names.is_end(name) && resumes() && *was_prompt_)
     fail_halved(quote(name) + " is deleted");
@@ -141,6 +150,7 @@ void Probation::note_meeting(const Moment& busy, bool is_last) {
 void Probation::note_commit() {
   const bool is_first = stage_ == Stage::before_commit && job_.settings.writers != Writers::any;
   stage_ = is_first ? Stage::after_commit : Stage::passed;
+  closed_.clear();
   written_.clear();
 }
 

@@ -55,6 +55,7 @@ class Probation {
   bool resumes();
   bool is_known(const std::string& kind) const;
   bool begins_again(const std::string& name, int flags) const;
+  void check_has_sign(const std::string& name) const;
   [[noreturn]] void fail_halved(const std::string& step) const;
 
   Job& job_;

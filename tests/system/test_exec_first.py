@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from exec_support import PROGRAMS, Site, complaints, needs_no_stall, preloadable
-from faults.cluster import Cluster
+from faults.cluster import Cluster, wait_for
 from support import MiB
 
 pytestmark = preloadable
@@ -40,7 +40,8 @@ def test_the_first_versions_files_are_listed_until_the_flags_have_passed(site: S
     (1, "rename", "writes_each_field"), (1, "rename", "writes_a_file_after_the_end"),
     (1, "rename", "marks_after_a_barrier"), (2, "rename", "writes_one_rank_at_a_time"),
     (1, "close", "renames_after_the_close chk.1"), (2, "close", "fails_under_a_temporary_name"),
-    (1, "chk*.end", "indexes_late"), (1, "done", "late_name"), (1, "done", "locks_its_first")])
+    (1, "chk*.end", "indexes_late"), (1, "done", "late_name"), (1, "done", "locks_its_first"),
+    (1, "chk*", "writes_files_at_once chk.100.0 chk.100.1"), (1, "chk*", "writes_files_at_once chk.u chk.v")])
 @needs_no_stall
 def test_a_first_checkpoint_may_not_go_on(site: Site, ranks: int, end: str, words: str) -> None:
     (site.folder / "saved.passed").touch()
@@ -65,6 +66,28 @@ def test_a_new_number_of_ranks_tests_the_flags_again(site: Site) -> None:
     site.exec(2, [*RENAMED, "--writers", "all"], *CASES, "writes_one_rank_at_a_time")
     assert [" ".join(sorted(site.files(one))) for one in site.fit()[2:]] == [
         "chk.3.0 chk.3.1", "chk.4.0 chk.4.1"]
+
+
+@pytest.mark.parametrize("loses_it", [False, True])
+def test_a_half_costs_no_earlier_version_and_starts_no_run_afresh(site: Site, loses_it: bool) -> None:
+    def prune() -> None:
+        wait_for("the half", (site.folder / "pruned.reached").exists)
+        wait_for("its commit", lambda: site.saved() == [1, 2])
+        for version in 1, 2:
+            site.cluster.run("persist", site.run, version)
+        site.cluster.run("prune", site.run, "--keep-last", 1)
+        (site.folder / "pruned.passed").touch()
+
+    site.exec(2, FLAGS, *CASES, "one_checkpoint")
+    site.meanwhile = prune
+    flags = ["--match", "chk*", "--end", "chk*", "--self-contained"]
+    site.exec(1, flags, *CASES, "goes_on_after_a_prune", succeeds=False)
+    assert (site.saved(), site.fit()) == ([1, 2], [1])
+    site.meanwhile = int
+    if loses_it:
+        site.cluster.run("mark", site.run, 1, "unfit")
+    output = site.exec(1, flags, *CASES, "only_reads", "chk", succeeds=not loses_it)
+    assert ("unfit" if loses_it else "['whole']") in output
 
 
 @needs_no_stall

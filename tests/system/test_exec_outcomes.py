@@ -219,11 +219,13 @@ def test_a_threads_idle_rank_needs_writers_any(site: Site) -> None:
     assert list(map(len, held(other))) == [2, 2, 1, 1, 1]
 
 
-@pytest.mark.parametrize(("end", "name"), [("close", "chk"), ("typo", "chk"), ("rename", "chk.{}")])
+@pytest.mark.parametrize(("end", "name"), [
+    ("close", "chk"), ("typo", "chk"), ("rename", "chk.{}"), ("close", "chk deletes"),
+    ("typo", "chk.{} deletes")])
 def test_an_end_that_never_comes_stops_the_second_checkpoint(site: Site, end: str, name: str) -> None:
     output = job(site, 3, f"--end {end}", f"rewrites_one_file {name}", False)
     assert "--end names has not come" in output and "was given 2" not in output, output
-    assert site.code == 4 and site.unsaved() == {name.format(1): b"1"}
+    assert site.code == 4 and site.unsaved() == {name.split()[0].format(1): b"1"}
     job(site, 3, "--end chk*", f"rewrites_one_file {name}", False)
     assert [list(files.values()) for files in held(site)] == [["1"], ["2"], ["3"]]
 

@@ -63,4 +63,5 @@ def save(name: str = "chk", text: str = "whole") -> None:
 
 
 def got(data: object) -> None:
-    print("was given", repr(data), flush=True)
+    """In one write, which no other process's output can split."""
+    os.write(1, f"was given {data!r}\n".encode())

@@ -11,6 +11,7 @@ from pathlib import Path
 from mpi4py import MPI
 
 from call_cases.kit import WORLD, case, create, got, in_turn, open_together
+from call_cases.unmet import compute as compute_until
 
 MENDED = "mended" in sys.argv
 
@@ -317,6 +318,8 @@ def rewrites_one_file() -> None:
     """Or with a number, a new one each time."""
     for step in 1, 2, 3:
         if WORLD.rank == 0:
+            if "deletes" in sys.argv:
+                Path(sys.argv[2].format(step - 1)).unlink(missing_ok=True)
             put(sys.argv[2].format(step), step)
             got(step)
         compute()
@@ -342,3 +345,19 @@ def writes_slowly() -> None:
             put(form.format(level, WORLD.rank))
         compute() if way == "computes" else WORLD.Barrier()
     put("done")
+
+
+@case
+def writes_files_at_once() -> None:
+    for name in sys.argv[2:]:
+        put(name)
+
+
+@case
+def goes_on_after_a_prune() -> None:
+    Path("chk").read_text()
+    put("chk.3")
+    talk()
+    compute_until("pruned")
+    with open("chk.3", "a") as file:
+        file.write("the rest")
