@@ -42,8 +42,8 @@ def on_host(number: int, *argv: object) -> list[str]:
 
 
 def test_what_another_host_has_closed_or_synced_is_saved(shared: Cluster, run: str, tmp_path: Path) -> None:
-    tree = write(tmp_path / "tree",
-                 dict.fromkeys(["closed", "synced", "replaced", "sub/grown"], b"step 1") | {"empty": b""})
+    files = {name: b"step 1" for name in ("closed", "synced", "replaced", "sub/grown")}
+    tree = write(tmp_path / "tree", {**files, "empty": b""})
     for path in tree, *tree.rglob("*"):
         os.utime(path, (0, 0))
     with subprocess.Popen(on_host(1, sys.executable, "-c", SOLVER), cwd=tree, bufsize=0,

@@ -203,7 +203,7 @@ def test_a_job_that_was_fenced_in_an_outage_stays_out(cluster: Cluster, tmp_path
         put(cluster, "r", 3, KiB, "--job", "second", code=REFUSED)
         cluster.kill(*NODES)
     lose_buffer(cluster)
-    for flags in [], ["--history", "trust"]:
+    for flags in list[str](), ["--history", "trust"]:
         put(cluster, "r", 3, KiB, "--job", "second", *flags, code=REFUSED)
     cluster.run("restore", "r", "restart", tmp_path / "again", "--job", "third")
     put(cluster, "r", 3, KiB, "--job", "third")
