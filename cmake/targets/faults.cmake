@@ -9,7 +9,7 @@ if(CAIRN_TESTS)
   target_link_libraries(api_test PRIVATE cairn_client GTest::gmock GTest::gtest_main)
 
   # Tests preload these, also into programs that have no sanitizer's runtime.
-  foreach(fault bad_disk bad_mount bad_renames bad_sync coarse_times failed_read frozen_clocks hasty_clock host_limits network_folder slow_names slow_status stop_at_read weak_random wrong_parity)
+  foreach(fault bad_disk bad_mount bad_renames bad_sync coarse_times failed_read frozen_clocks hasty_clock host_limits network_folder slow_names slow_status stale_status stop_at_read weak_random wrong_parity)
     add_library(${fault} MODULE tests/system/${fault}.cpp)
     target_compile_options(${fault} PRIVATE -fno-sanitize=all)
     target_link_options(${fault} PRIVATE -fno-sanitize=all)

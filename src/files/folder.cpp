@@ -67,6 +67,13 @@ std::optional<struct stat> Folder::status(std::string_view path) {
   return about;
 }
 
+void Folder::refresh(std::string_view path) {
+  const Place place = locate(path);
+  struct statx about{};
+  statx(place.folder, place.name.c_str(), AT_SYMLINK_NOFOLLOW | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS,
+        &about);
+}
+
 std::vector<std::string> Folder::names_in(std::string_view path) { return list(path, false); }
 
 std::vector<std::string> Folder::folders_in(std::string_view path) {

@@ -33,6 +33,9 @@ class Folder {
   Descriptor open(std::string_view path, int flags, unsigned mode = 0600);
   /// Empty if there is no such name in its folder.
   std::optional<struct stat> status(std::string_view path);
+  /// Has a network file system ask its server, so that `status` is not what this host remembers. Any failure
+  /// shows there.
+  void refresh(std::string_view path);
   std::vector<std::string> names_in(std::string_view path);
   /// The names of the folders among them.
   std::vector<std::string> folders_in(std::string_view path);

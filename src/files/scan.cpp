@@ -1,5 +1,7 @@
 #include "files/scan.hpp"
 
+#include <fcntl.h>
+
 #include <deque>
 #include <ranges>
 
@@ -18,8 +20,10 @@ bool left_by_restore(std::string_view path) {
 }
 
 /// Fills in all but the path.
-void examine(Folder& folder, Found& found) {
+void examine(Folder& folder, Found& found, bool may_be_stale) {
   Entry& entry = found.entry;
+  // Otherwise what another host wrote before the save would first show at the opening, as a change.
+  if (may_be_stale) folder.refresh(entry.path);
   const auto about = folder.status(entry.path);
   if (!about) fail_changed(folder, entry.path);
   const mode_t mode = about->st_mode;
@@ -71,7 +75,8 @@ void find_hard_links(std::vector<Found>& all) {
 std::vector<Found> scan(Folder folder, Patterns& exclude, unsigned threads) {
   Workers workers(folder, threads);
   std::deque<Found> all(1);
-  examine(folder, all[0]);
+  const bool may_be_stale = !may_vouch(folder.open("", O_PATH));
+  examine(folder, all[0], may_be_stale);
   // A level at a time. A folder is stamped before it is listed, so no change in between goes unseen.
   for (std::vector<std::size_t> level{0}; !level.empty();) {
     std::vector<std::vector<std::string>> names(level.size());
@@ -92,7 +97,7 @@ std::vector<Found> scan(Folder folder, Patterns& exclude, unsigned threads) {
       }
     }
     workers.for_each(all.size() - first, 64,
-                     [&](std::size_t i, Folder& own) { examine(own, all[first + i]); });
+                     [&](std::size_t i, Folder& own) { examine(own, all[first + i], may_be_stale); });
     level.clear();
     for (std::size_t i = first; i < all.size(); ++i) {
       if (all[i].entry.kind == Kind::folder) level.push_back(i);

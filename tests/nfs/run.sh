@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Runs system tests of `cairn exec` with their odd and even ranks on two Linux NFS 4.2 clients, with default caching.
+# Runs system tests of `cairn exec` with their odd and even ranks on two Linux NFS 4.2 clients, with default caching,
+# and test_network_save.py.
 # All is in one emulated machine, which has no network and sees this one's files read-only. It needs Debian on
 # x86-64, with qemu-system-x86. It is too slow for CI.
 #

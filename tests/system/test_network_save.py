@@ -36,7 +36,8 @@ sys.stdin.read()
 
 
 def on_host(number: int, *argv: object) -> list[str]:
-    as_nfs = [f"LD_PRELOAD={BIN.parent}/lib/libnetwork_folder.so", "ASAN_OPTIONS=verify_asan_link_order=0"]
+    stand_ins = " ".join(f"{BIN.parent}/lib/lib{name}.so" for name in ("network_folder", "stale_status"))
+    as_nfs = [f"LD_PRELOAD={stand_ins}", "ASAN_OPTIONS=verify_asan_link_order=0"]
     host = [f"PMI_RANK={number}", *ON_NFS, "env", "-u", "PMI_RANK"] if ON_NFS else as_nfs
     return ["env", *host, *map(str, argv)]
 
