@@ -172,6 +172,7 @@ def test_a_job_that_another_has_followed_stays_fenced(cluster: Cluster, archive:
     recover(cluster)
     for job in ("old", "new"):
         assert "for good" in put(cluster, "r", 3, KiB, "--job", job, code=REFUSED).err
+    cluster.run("recover", "--trust-jobs")
     put(cluster, "r", 3, KiB, "--job", "next")
 
 
