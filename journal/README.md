@@ -11,19 +11,22 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [early-index](early-index.md): The index is built while the last shards are on their way.
 - [placing-anew](placing-anew.md): When two nodes fail under a checkpoint, its segments are cut again for others.
 - [open-losses](open-losses.md): After a restart of all nodes, an open version is doubted until it commits.
+- [fresh-evidence](fresh-evidence.md): A commit goes by what its nodes have just answered.
 - [leads-commit](leads-commit.md): What came of the testers' leads on the commit, room and large clusters.
 - [slow-ranks](slow-ranks.md): Only the lease ends a rank; shorter timers give nothing up.
 - [who-is-writing](who-is-writing.md): Under a launcher, a writer must say which rank it is.
 - [several-launchers](several-launchers.md): Of nested launchers, the one that set its variables last counts.
 - [restart-meeting](restart-meeting.md): A restart is a meeting of all ranks.
-- [restart-rule](restart-rule.md): The earlier rule kept one pick for each job, and had to guess who was late.
+- [restart-rule](restart-rule.md): The earlier rule kept one pick for each job, and had to guess who was late. Superseded by restart-meeting.
 - [exit-status](exit-status.md): A background commit that fails unseen fails the program.
 
 ## Runs, bases and pruning
 
 - [going-back](going-back.md): The store gives out the next ID, so that a job can save its steps again.
-- [one-history](one-history.md): A save must continue the run's restart point.
-- [history-rules](history-rules.md): A save continues what its job last saved or wholly read, and nothing is deleted on a guess.
+- [one-history](one-history.md): A save must continue the run's restart point. Superseded in part by never-choose-a-parent.
+- [history-rules](history-rules.md): A save continues what its job last saved or wholly read, and nothing is deleted on a guess. Superseded by never-choose-a-parent.
+- [never-choose-a-parent](never-choose-a-parent.md): A save passes only if all that its job may continue is the restart point. Otherwise the job names its parent.
+- [leads-history](leads-history.md): What came of the testers' leads on history, jobs and access.
 - [parents](parents.md): A version records the one that it continues, and going back abandons the rest.
 - [bases-and-pruning](bases-and-pruning.md): A version on a base has a whole index, and a sweep spares the packs that it borrows.
 - [unchanged-blocks](unchanged-blocks.md): With `reuse`, an earlier version lends the bytes that have not changed.
@@ -33,7 +36,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 ## The catalog and recovery
 
 - [quorum-register](quorum-register.md): A register inside the nodes replaced etcd, where one old disk could lose a commit.
-- [catalog-guard](catalog-guard.md): The earlier guard around etcd, and the holes that were found in it.
+- [catalog-guard](catalog-guard.md): The earlier guard around etcd, and the holes that were found in it. Superseded by quorum-register.
 - [recovery](recovery.md): A recovery is an election that the archive decides.
 - [log-rules](log-rules.md): The log may lag. The lag deletes nothing, and nothing is confirmed in silence ahead of it.
 - [bulletin](bulletin.md): One small object tells the archive of each commit and fence at once.
@@ -41,6 +44,10 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [wrong-disks](wrong-disks.md): Folders, disks and archives name their cluster, and a catalog that is behind halts.
 - [whose-it-is](whose-it-is.md): Disks name their node, and clients check which node answers.
 - [blank-folders](blank-folders.md): More than two blank folders wait, since they may be bare mount points.
+- [node-start](node-start.md): A folder names its cluster, and one rule judges a node's start.
+- [one-holder](one-holder.md): One cluster holds an archive, by a lease and a counter.
+- [old-disks](old-disks.md): A witness in memory and the archive's counter notice old disks, and a forgetful recovery voids all sources.
+- [remnants](remnants.md): An heir is kept if the frames that it borrows are left.
 - [upgrade](upgrade.md): Nodes read etcd's files themselves, and merge members that had diverged.
 
 ## The buffer and its nodes
@@ -49,6 +56,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [advice](advice.md): Waits for room are forecast from the drain's measured rate.
 - [sharing](sharing.md): Fair shares of room and of the drain keep a small job from waiting for a large one.
 - [membership](membership.md): Nodes change under running jobs, and no node's number is used again.
+- [protection](protection.md): Each stripe stores its parity, and every threshold follows from that.
+- [job-buffer](job-buffer.md): A buffer on a job's own hosts, and the handover from one job to the next.
 - [repair-rate](repair-rate.md): Repair went from half of the surviving links' rate to 70%.
 - [rejected-uploads](rejected-uploads.md): A drain whose uploads are rejected gives way to repair.
 - [slow-nodes](slow-nodes.md): A node finds out that it is slow, and work goes around it.
@@ -68,6 +77,10 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [archive-alone](archive-alone.md): A reader without a cluster shares all but two functions with the usual one.
 - [archive-folders](archive-folders.md): A large version is spread over 64 prefixes.
 - [large-archives](large-archives.md): Larger packs and shared checks cut the requests for a version of 40 TB.
+- [last-good-copy](last-good-copy.md): What a restart needs is read back before it is evicted.
+- [failed-reads](failed-reads.md): Any failed read of a pack holds its version in the buffer until the pack is sound.
+- [drain-phases](drain-phases.md): Each version's drain has one phase.
+- [study-data-path](study-data-path.md): What limits the loop, a cell's read and one node, and what throw-away patches gained.
 - [drain-order](drain-order.md): A backlog drains its oldest version first.
 - [overtaking](overtaking.md): A version that cannot be read lets later ones be persisted.
 - [distant-drain](distant-drain.md): Many streamed uploads keep a distant archive busy.
@@ -116,6 +129,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [first-version](first-version.md): A first version touches little more memory than its segment needs.
 - [failover-under-load](failover-under-load.md): Retries must fall as load rises.
 - [many-nodes](many-nodes.md): With hundreds of nodes, the coordinator's count of packets is what grows.
+- [study-scale](study-scale.md): Detours, busy peers and a sparse start, as throw-away patches showed them.
 - [restart-at-scale](restart-at-scale.md): The ranks of a crowded host restart through shared connections.
 - [metadata-scale](metadata-scale.md): Homes compress, merge and spill their writers' keys.
 - [message-sizes](message-sizes.md): Lists that could outgrow a message now go in parts.
@@ -131,7 +145,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [unchanged-programs](unchanged-programs.md): `cairn exec` is a preloaded library below MPI-IO.
 - [written-files](written-files.md): A written file is stored as each rank's log, with pages of extents.
 - [exec-stall](exec-stall.md): Reusing the grid search and a cheaper digest shortened the stall of `cairn exec`.
-- [exec-watchers](exec-watchers.md): A thread in each rank commits what has ended, and a late write amends it.
+- [exec-watchers](exec-watchers.md): A thread in each rank commits what has ended, and a late write amends it. Superseded by exec-proofs.
+- [exec-proofs](exec-proofs.md): `cairn exec` commits only in a call that all writers are in, and gives back what it does not save.
 - [leads-exec](leads-exec.md): What became of the suspicions about `cairn exec`, and how its tests bear pauses.
 - [exec-in-background](exec-in-background.md): With a spool, `cairn exec` commits in the background.
 
@@ -161,8 +176,9 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [changed-tests-0.6](changed-tests-0.6.md): Which tests the fixes of 0.6.0 made weaker, and what became of each.
 - [release-reading](release-reading.md): Reading 0.5.0 found four faults, all after a deleted run's name was used again.
 - [release-compatibility](release-compatibility.md): Data of 0.4.0 opens whole, and its programs pass, some after the changelog's step.
-- [dependencies](dependencies.md): Each call into a dependency was read beside its documents or source.
+- [dependencies](dependencies.md): Each call into a dependency was read beside its documents or source. Superseded in part by quorum-register.
 - [design-review](design-review.md): Following a block, a box and a file through the code found bugs at the joins.
+- [design-review-0.6](design-review-0.6.md): Five mechanisms that were spread over many files, and what to delete.
 - [leads-clients](leads-clients.md): What came of each suspicion about the libraries, `save`, `restore`, the mount and `export`.
 - [caveats](caveats.md): Each caveat of the manual was checked for a silent wrong result.
 - [newcomer](newcomer.md): A build on clean Debian found missing packages.
@@ -172,6 +188,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [late-nodes-checked](late-nodes-checked.md): A check found that older packs did not drain first, and that unreadable versions starved later ones.
 - [slow-machines](slow-machines.md): Tests that failed only in CI were reproduced under load and with random sleeps.
 - [ci](ci.md): CI failed by chance because it was short of CPU.
+- [ci-schedule](ci-schedule.md): CI's waits, its schedule, and the manual's examples.
 
 ## Comparisons
 

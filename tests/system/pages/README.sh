@@ -3,7 +3,9 @@
 make() { same "$*" build; }
 ln -s "$BUILD" build
 cp -r "$SOURCE/docs" .
-sed -i "s|/var/tmp/|$PWD/|g" "$(file_of 'cairn up')"
+sed -i "s|/var/tmp/|$PWD/|g" "$(file_of 'cairn job')" "$(file_of 'cairn up')"
+block 'cairn job'
+diff -r docs melt-docs
 trap '[[ ! -d cairn ]] || cairn down cairn' EXIT
 block 'cairn up'
 diff -r docs cairn-docs
