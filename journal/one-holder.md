@@ -77,4 +77,14 @@ The last two are the price: a new term may follow a pause, so it asks first.
 - **Writing that test's oracle showed a hole.** An outage for all could use up a successor's wait, so that it won against a live holder the moment the archive returned. Now the wait begins again after a silence, and a claim ends the lease that an outage gave.
 - Its first oracle was wrong twice. It expected a job's catalog to note that it ran on, which a job never does. And it expected a site to speak between refusing the claims that it met after an outage and its next look.
 
+A tester (a model) then found these on real processes.
+
+| Finding | Answer |
+|---|---|
+| On a full archive the successor spent the reserve and the holder did not, so a live holder was replaced and lost 88 commits | Both spend it. If a third party takes all that is freed, they race for it: the holder lost one of two tries, but falls silent first |
+| A holder whose mount was read-only took the claim that it could not refuse for an outage, and acknowledged after the verdict | It is silent for 60 s first. For good, one dead recovery would stop a site whose archive is read-only |
+| Cloned folders have the same incarnation, so both acknowledged for 2 s, and both halted | The counter has addresses, and the clone waits. An exact rule would need a claim, and so a recovery for every move |
+| A listing that omitted the counter hid the original | It is also read by name |
+| `--trial` with the url still at the original replaced its cluster | Refused |
+
 Wrong guess: that making earlier rivals void was needed for safety. The model holds without it, since the earlier winner meets the later claim at its first look. It is needed so that one of two is refused, and not both told that they have won.

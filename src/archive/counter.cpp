@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "archive/log.hpp"
 #include "archive/log_format.hpp"
 #include "archive/names.hpp"
 #include "base/lived_time.hpp"
@@ -42,7 +43,9 @@ std::optional<Counter> latest_counter(Archive& archive, const Patience& patience
   // A successor may remove it between the listing and the read.
   for (Incarnation tried = 0;;) {
     const std::vector<Incarnation> listed = list_counters(archive, patience);
-    if (listed.empty() || std::exchange(tried, listed.back()) == listed.back()) return std::nullopt;
+    // A listing may omit it.
+    if (listed.empty()) return read_counter(archive, highest_incarnation(archive, patience), patience);
+    if (std::exchange(tried, listed.back()) == listed.back()) return std::nullopt;
     if (auto counter = read_counter(archive, tried, patience)) return counter;
   }
 }

@@ -2,6 +2,8 @@
 // that one's catalog has come. See docs/internals/ownership.md.
 #pragma once
 
+#include <set>
+
 #include "archive/archive.hpp"
 #include "base/ids.hpp"
 
@@ -31,6 +33,8 @@ struct Counter {
   Millis written{0};  ///< Since 1970, by the writer's clock. It is only shown.
   std::string note;   ///< See JobConfig.
   std::vector<std::pair<std::string, VersionId>> unpersisted;  ///< The newest, by run and version.
+  std::set<std::string>
+      addresses;  ///< Of a few of a site's nodes, which tell it from a clone of its folders.
 
   bool operator==(const Counter&) const = default;
 };

@@ -32,7 +32,11 @@ Claims look_for_claims(Archive& archive, Incarnation own, Incarnation settled, b
 }
 
 bool refuse_claims(Archive& archive, Incarnation own, Incarnation highest, const Patience& patience) {
-  return settle_recoveries(archive, own, highest, true, patience) <= own;
+  Incarnation last = 0;
+  // The successor may spend the reserve too.
+  write_with_reserve(archive, patience,
+                     [&] { last = settle_recoveries(archive, own, highest, true, patience); });
+  return last <= own;
 }
 
 bool check_claims(Archive& archive, Incarnation own, const Patience& patience) {

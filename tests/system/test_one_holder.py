@@ -149,6 +149,16 @@ def test_another_path_to_the_same_archive_is_no_copy(start: Start, tmp_path: Pat
     with_one_version(start, tmp_path / "archive").down()
     (tmp_path / "link").symlink_to(tmp_path / "archive")
     new = start(*SMALL, "--archive", tmp_path / "link")
+    assert "leave out --trial" in new.run("recover", "--yes", "--trial", code=REFUSED).err
     assert "copy" not in new.run("recover", "--yes").err
     put(new, "r", 2, KiB)
     new.run("persist", "r", 2)
+
+
+def test_a_trial_on_the_original_is_refused(start: Start, tmp_path: Path) -> None:
+    old = with_one_version(start, tmp_path / "archive")
+    old.down()
+    new = start(*SMALL, "--archive", tmp_path / "archive")
+    assert "leave out --trial" in new.run("recover", "--yes", "--trial", code=REFUSED).err
+    old.up()
+    put(old, "r", 2, KiB)

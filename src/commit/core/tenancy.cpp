@@ -16,6 +16,8 @@ constexpr Millis ask_another_after = 500ms;
 constexpr std::size_t nodes_asked_at_once = 3;
 // After so many, on as many nodes, the archive cannot be written or is not this cluster's.
 constexpr unsigned most_failed_refusals = 3;
+// Three times what a recovery takes from its claim to its verdict.
+constexpr Millis longest_contest = 60s;
 // A term may end between its count and its raise, and so may the next.
 constexpr std::uint64_t most_counts_under_way = 2;
 
@@ -72,9 +74,10 @@ void Tenancy::look_if_due() {
 
 // A successor begins its wait again after an outage, and so outlasts such a lease.
 void Tenancy::ride_out_outage(bool doubted) {
-  bool unraised = now_.awake > raised_ + holder_lease || (!standing_ && now_.lived < outage_end_);
+  bool unraised = (now_.awake > raised_ + holder_lease && now_.lived < lease_end_) ||
+                  (!standing_ && now_.lived < outage_end_);
   // The archive has shown a claim, so it is only slow.
-  if (runs(Kind::refuse_claims) && failed_refusals_ < most_failed_refusals) unanswered_.clear();
+  if (runs(Kind::refuse_claims) && !ignores_claims()) unanswered_.clear();
   for (; !unanswered_.empty() && now_.awake >= unanswered_.front().awake + outage_after;
        unanswered_.pop_front()) {
     outage_end_ = unanswered_.front().lived + holder_lease;
@@ -118,6 +121,8 @@ void Tenancy::hear(std::uint64_t ticket, Result<ErrandResult> result) {
   if (!result.ok()) {
     trouble_ = result.failure().message;
     move_on_ |= errand.kind != Kind::look;
+    // A stranger's archive has no successor of this cluster.
+    if (errand.kind == Kind::refuse_claims && result.code() == Errc::not_found) contest_end_ = 0ms;
     if (errand.kind == Kind::refuse_claims && ++failed_refusals_ < most_failed_refusals) last_look_.reset();
   } else if (errand.kind == Kind::look) {
     saw(errand, result.value());
@@ -145,7 +150,9 @@ void Tenancy::saw(const Running& look, const ErrandResult& result) {
   const archive::Claims& claims = result.claims;
   if (claims.open && !runs(Kind::refuse_claims) && !quiet_)
     order({Kind::refuse_claims, claims.highest, *own_}, false);
-  if (claims.open && failed_refusals_ >= most_failed_refusals) return;
+  if (claims.open && std::exchange(open_claim_, claims.highest) != claims.highest)
+    contest_end_ = now_.awake + longest_contest;
+  if (claims.open && ignores_claims()) return;
   std::erase_if(unanswered_, [&](const Moment& begun) { return begun.lived <= look.begun.lived; });
   // Those that began after it may only be slower.
   silent_looks_ = unanswered_.size();
@@ -153,10 +160,15 @@ void Tenancy::saw(const Running& look, const ErrandResult& result) {
   if (claims.open) return void(outage_end_ = 0ms);
 
   failed_refusals_ = 0;
+  open_claim_ = 0;
+  const bool twin_lives = twin_ && result.twin && twin_ != result.twin;
+  if (result.twin && !outwaited(*result.twin) && !twin_lives && standing_ != Standing::behind &&
+      result.count <= tally.count)
+    return;
   lease_end_ = std::max(lease_end_, look.begun.lived + holder_lease);
   raise_due_ = true;
   archive_count_ = result.count;
-  if (result.count > tally.count) {
+  if (result.count > tally.count || twin_lives) {
     standing_ = Standing::behind;
   } else if (!standing_) {
     // An older copy of the archive proves nothing either.
@@ -165,6 +177,17 @@ void Tenancy::saw(const Running& look, const ErrandResult& result) {
   }
   // A purge has freed the numbers.
   if (claims.highest == 0 && look.claims == std::exchange(tally.void_claims, 0)) save(tally);
+}
+
+bool Tenancy::ignores_claims() const {
+  return failed_refusals_ >= most_failed_refusals && now_.awake >= contest_end_;
+}
+
+bool Tenancy::outwaited(const archive::Counter& twin) {
+  if (!std::exchange(twin_, twin)) twin_seen_ = now_.awake;
+  if (now_.awake >= twin_seen_ + archive::takeover_wait) return true;
+  trouble_ = "its folders were last served by other hosts, which may still be running";
+  return false;
 }
 
 void Tenancy::accept_old_disks() {

@@ -22,6 +22,8 @@ struct ErrandResult {
   std::optional<std::uint64_t> count;  ///< The archive's, if it has this catalog's counter.
   bool superseded = false;
   bool piles_up = false;  ///< The archive keeps each counter that is replaced.
+  /// That counter, if other hosts have written it: the folders have moved, or have been cloned.
+  std::optional<archive::Counter> twin;
 };
 
 class Tenancy {
@@ -85,6 +87,10 @@ class Tenancy {
   void save(const Tally& tally);
   void look_if_due();
   void saw(const Running& look, const ErrandResult& result);
+  /// Whether a claim that it cannot make void no longer keeps it silent.
+  bool ignores_claims() const;
+  /// Whether the other hosts have left the counter alone for as long as a successor would wait.
+  bool outwaited(const archive::Counter& twin);
   void ride_out_outage(bool doubted);
   void raise_if_due(ReplyGate& outbox);
 
@@ -106,6 +112,10 @@ class Tenancy {
   unsigned failed_refusals_ = 0;  ///< In a row.
   bool quiet_;                    ///< The catalog is halted, and has said all that it had decided before.
   bool superseded_ = false;
+  Incarnation open_claim_ = 0;
+  Millis contest_end_{0};  ///< By `awake`, the successor behind it has won or died by then.
+  std::optional<archive::Counter> twin_;
+  Millis twin_seen_{0};
 
   std::optional<Standing> standing_;
   std::optional<std::uint64_t> archive_count_;

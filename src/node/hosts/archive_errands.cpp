@@ -5,6 +5,17 @@
 #include "archive/reserve.hpp"
 
 namespace cairn::node {
+namespace {
+
+constexpr std::size_t named_nodes = 5;
+
+std::vector<std::string> addresses_in(const Membership& members) {
+  std::vector<std::string> addresses;
+  for (const NodeId node : present_nodes(members)) addresses.push_back(to_string(members[node].address));
+  return addresses;
+}
+
+}  // namespace
 
 using commit::ArchiveErrand;
 using commit::ErrandResult;
@@ -23,7 +34,7 @@ ArchiveErrands::ArchiveErrands(Resources& node, OwnArchive& own, net::Router& ro
 void ArchiveErrands::demand_named(const archive::Counter& own, const archive::Patience& patience) {
   const LogOwner owner = owner_of_log(*archive_, {own.incarnation, own.founding}, patience);
   if (owner != LogOwner::same && owner != LogOwner::later)
-    fail(Errc::refused, "the archive of node {} has no entry of this cluster", node_.self);
+    fail(Errc::not_found, "the archive of node {} has no entry of this cluster", node_.self);
 }
 
 void ArchiveErrands::demand_shared(const archive::Patience& patience) {
@@ -43,6 +54,9 @@ ErrandResult ArchiveErrands::look(const ArchiveErrand& errand, const archive::Pa
   if (result.claims.open) return result;
   if (found && found->founding == own.founding) {
     result.count = found->count;
+    const auto is_listed = [&](const std::string& address) { return found->addresses.contains(address); };
+    if (!found->addresses.empty() && std::ranges::none_of(addresses_in(*node_.book.read()), is_listed))
+      result.twin = found;
     if (found->url != node_.config.archive.url) demand_shared(patience);
   } else {
     demand_named(own, patience);
@@ -57,8 +71,11 @@ ErrandResult ArchiveErrands::refuse_claims(const ArchiveErrand& errand, const ar
               !archive::refuse_claims(*archive_, errand.counter.incarnation, errand.claims, patience)};
 }
 
-ErrandResult ArchiveErrands::raise(const archive::Counter& counter, const archive::Patience& patience) {
+ErrandResult ArchiveErrands::raise(archive::Counter counter, const archive::Patience& patience) {
   demand_shared(patience);
+  for (const std::string& address : addresses_in(*node_.book.read())) {
+    if (!node_.config.job && counter.addresses.size() < named_nodes) counter.addresses.insert(address);
+  }
   const bool replaced = archive::write_counter(*archive_, node_.config.archive, counter, patience);
   // What is not removed now goes in the next term.
   if (counter.beat == 1 && counter.incarnation > 1)

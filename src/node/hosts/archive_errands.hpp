@@ -22,7 +22,7 @@ class ArchiveErrands {
  private:
   commit::ErrandResult look(const commit::ArchiveErrand& errand, const archive::Patience& patience);
   commit::ErrandResult refuse_claims(const commit::ArchiveErrand& errand, const archive::Patience& patience);
-  commit::ErrandResult raise(const archive::Counter& counter, const archive::Patience& patience);
+  commit::ErrandResult raise(archive::Counter counter, const archive::Patience& patience);
   /// These throw if this node's url leads to a stranger's archive, or to a copy.
   void demand_named(const archive::Counter& own, const archive::Patience& patience);
   void demand_shared(const archive::Patience& patience);

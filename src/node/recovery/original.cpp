@@ -21,10 +21,22 @@ std::optional<ArchiveConfig> way_to_original(const archive::Counter& counter, co
   return way;
 }
 
-Original::Original(archive::Archive& copy, const ArchiveConfig& config, Incarnation reserved,
+Original::Original(archive::Archive& copy, const ArchiveConfig& config, Incarnation reserved, bool trial,
                    const archive::Patience& patience) {
   const std::optional<archive::Counter> counter = archive::latest_counter(copy, patience);
-  if (!counter || (counter->url == config.url && counter->endpoint == config.endpoint)) return;
+  if (!counter) return;
+  const auto is_no_copy = [&] {
+    if (!trial) return;
+    fail(Errc::refused,
+         "{} is the archive that {} has served from, and a trial would replace that one. Set the url to a "
+         "copy, "
+         "or leave out --trial",
+         quote(config.url), describe(*counter));
+  };
+  if (counter->url == config.url && counter->endpoint == config.endpoint) {
+    is_no_copy();
+    return;
+  }
   url_ = quote(counter->url) + (counter->endpoint.empty() ? "" : " at " + quote(counter->endpoint));
   const std::string reservation = archive::reservation_name(reserved);
   const std::optional<std::string> mark = copy.get(reservation, patience);
@@ -40,7 +52,8 @@ Original::Original(archive::Archive& copy, const ArchiveConfig& config, Incarnat
       fail(Errc::refused, "it no longer has that cluster's log");
   });
   check_stop(patience.stop);
-  if (is_same) return;
+  if (is_same) is_no_copy();
+  if (is_same || trial) return;
   if (!answers.ok()) {
     report_ = fmt::format(
         "This archive is a copy of {}, which was left as it is ({}). Keep the old hosts from starting on it",

@@ -13,8 +13,9 @@ std::optional<ArchiveConfig> way_to_original(const archive::Counter& counter, co
 class Original {
  public:
   /// Claims it, if there is one and it answers. `reserved` is the recovery's number in its own archive.
+  /// A `trial` claims nothing, and is refused unless its archive may be a copy.
   /// All methods throw as Takeover does.
-  Original(archive::Archive& copy, const ArchiveConfig& config, Incarnation reserved,
+  Original(archive::Archive& copy, const ArchiveConfig& config, Incarnation reserved, bool trial,
            const archive::Patience& patience);
   /// Makes a claim void that has not won.
   ~Original();

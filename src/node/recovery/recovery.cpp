@@ -161,14 +161,10 @@ bool Recoveries::decide(Incarnation next, const protocol::Recover& request, cons
   const archive::Takeover takeover(*node_.archive, next, {.stop = stop});
   check_log(*node_.archive, stop);
   check_lineage(node_, catalog_, stop);
-  std::optional<Original> original;
-  if (!request.trial)
-    original.emplace(*node_.archive, node_.config.archive, next, archive::Patience{.stop = stop});
+  Original original(*node_.archive, node_.config.archive, next, request.trial, {.stop = stop});
   {
     Vigil own([&](const std::stop_token& end) { takeover.wait(waits_.veto, {.stop = end}); });
-    Vigil other([&](const std::stop_token& end) {
-      if (original) original->wait(waits_.veto, {.stop = end});
-    });
+    Vigil other([&](const std::stop_token& end) { original.wait(waits_.veto, {.stop = end}); });
     // A claim may be void because this cluster's own catalog is back, which is no failure.
     if (!is_lost([&] { return own.has_ended() && other.has_ended(); }, stop)) return false;
     own.conclude(), other.conclude();
@@ -181,10 +177,8 @@ bool Recoveries::decide(Incarnation next, const protocol::Recover& request, cons
     raise(catalog::overtaken());
   check_stop(stop);
 
-  if (original) {
-    original->win({.stop = stop});
-    original_report_ = original->report();
-  }
+  original.win({.stop = stop});
+  original_report_ = original.report();
 
   // From here on, to end with the command would leave no catalog.
   takeover.win({.stop = node_.stop()});

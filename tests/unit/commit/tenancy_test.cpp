@@ -30,9 +30,10 @@ struct QuickTerm {
   }
 
   Result<ErrandResult> answer(const ArchiveErrand& errand) {
-    if (errand.kind == Kind::look) return ErrandResult{claims, count};
+    if (errand.kind == Kind::look) return ErrandResult{claims, count, false, false, twin};
     if (read_only) return Status{Errc::refused, "it is read-only"};
     count = errand.counter.count;
+    twin.reset();
     ++raises;
     return ErrandResult{.piles_up = piles_up};
   }
@@ -48,6 +49,7 @@ struct QuickTerm {
 
   archive::Claims claims;
   std::optional<std::uint64_t> count;
+  std::optional<archive::Counter> twin;
   bool read_only = false;
   bool piles_up = false;
   int raises = 0;
@@ -89,13 +91,26 @@ TEST(Tenancy, AnArchiveThatTakesNoWritesStopsOnlyAJobsCommits) {
   }
 }
 
-TEST(Tenancy, AClaimThatCannotBeMadeVoidIsAnOutage) {
+TEST(Tenancy, AClaimThatCannotBeMadeVoidSilencesASiteForAsLongAsItMayWin) {
   for (const Holder holder : {Holder::site, Holder::job}) {
     QuickTerm term(holder);
     term.read_only = true;
     term.claims = {2, true};
-    EXPECT_FALSE(term.run(2s));
+    for (int second = 0; second < 60; ++second) EXPECT_FALSE(term.run(1s));
     EXPECT_EQ(term.run(20s), holder == Holder::site);
+  }
+}
+
+TEST(Tenancy, FoldersOnOtherHostsServeOnlyIfTheFirstHostsStaySilent) {
+  for (const bool first_hosts_run : {false, true}) {
+    QuickTerm term(Holder::site, {7});
+    term.count = 7;
+    term.twin = archive::Counter{.beat = 1};
+    for (int second = 0; second < 8; ++second) EXPECT_FALSE(term.run(1s));
+    term.twin->beat += first_hosts_run ? 1 : 0;
+    EXPECT_TRUE(term.run(30s));
+    EXPECT_EQ(term.tenancy->standing(), first_hosts_run ? Standing::behind : Standing::level);
+    EXPECT_EQ(term.raises == 0, first_hosts_run);
   }
 }
 
