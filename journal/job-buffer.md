@@ -60,16 +60,21 @@ Only the ranks' home is local.
 
 ## Figures
 
-`bench/job_buffer.py`, with 16 hosts as processes on one machine of 32 cores, whose load was 60 to 110 from other work. Medians of five:
+`bench/job_buffer.py --jobs 100`, with 16 hosts as processes on one machine of 32 cores, and a stand-in for `srun`. Other work kept its load at 60 to 150, so it ran twice. Starts are medians of five.
 
-| | Goal | Measured |
-|---|---|---|
-| From the command to serving, with an empty archive | | 1.31 s |
-| The same with 10,000 versions | 2 s | 1.79 s (1.59 to 1.95) |
-| From the last commit to the exit, with 10.63 s of bytes left at 50 MB/s | 12.7 s | 10.94 s, in one run |
-| The next job's read of 10.74 s of bytes, by one process | 11.8 s | 10.82 s, in one run |
+| | Goal | First run | Second run |
+|---|---|---|---|
+| From the command to serving, with an empty archive | | 1.31 s | 1.55 s |
+| The same with 10,000 versions | 2 s | 1.79 s | 3.61 s |
+| The same after 100 more jobs | 2 s | 2.98 s | 2.72 s |
+| From the last commit to the exit, over the time of the bytes left at 50 MB/s | 1.1, and 1 s | 1.03 | 1.03 |
+| The next job's read by one process, over the time of its bytes | 1.1 | 1.01 | 1.01 |
+
+The start's goal is not shown to hold, and needs a quiet machine. Each founding reads the whole log beside the handover, which is the next thing to spare.
+Under the real Slurm, 4 to 6 hosts served after 1.5 to 1.7 s from a small archive.
 
 ## Not done
 
-The comparison with SCR, the cost to a solver beside the nodes, and any run on real machines. PBS, LSF and Flux have met only stand-ins.
+The time from a host's death to the restart was not measured: its timers come to 8 s, and at most 3 s more for the command to end.
+The comparison with SCR, the cost to a solver beside the nodes, and any run on real machines or on more than 16 hosts. PBS, LSF and Flux have met only stand-ins.
 A reader that uses a running job's buffer does not move to the archive when the job ends.

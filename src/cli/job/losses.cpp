@@ -18,6 +18,7 @@ std::optional<Versions> find_losses(archive::Archive& archive, const archive::Pa
       [&](std::uint64_t next) { remains.skip(next); });
 
   std::vector<commit::Record> heard_of;
+  heard_of.reserve(remains.places.size());
   for (const auto& [txn, place] : remains.places) heard_of.push_back(place.record);
   if (const auto news =
           archive::read_bulletin(archive, archive::list_incarnations(archive, patience), last, patience))
