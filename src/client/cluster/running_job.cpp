@@ -72,7 +72,7 @@ std::optional<fs::path> find_running_job(const ArchiveConfig& archive, Millis ti
     });
   });
   if (!found.ok() || found.value().empty()) return std::nullopt;
-  const fs::path file = found.value();
+  fs::path file = found.value();
   if (auto lives =
           attempt([&] { return answers(load_client_config(file), std::max<Millis>(timeout / 20, 1s)); });
       lives.ok() && lives.value())
