@@ -14,7 +14,7 @@ No persisted version may be missing at the end, nor any other commit unless its 
 | | Runs | Commits | Recoveries | Takeovers | Findings |
 |---|---|---|---|---|---|
 | 0.6.0, to show that the check can fail | 1 | 369 | 12 | 2 | 3 |
-| This release | 8 | 3,969 | 142 | 24 | 0 |
+| This release | 9 | 4,148 | 160 | 27 | 0 |
 
 Nine commits that were not yet persisted went with a paused or dead cluster that was then replaced, as a recovery says they may. The two scripts that first showed the bugs passed three times each, of four tries a time.
 

@@ -47,7 +47,7 @@ RULES: dict[str, tuple[Edit, str]] = {
     "the-catalog-is-checked": ((FOLDERS, "return read_catalog(folder, ancestors);", "return ClusterName{};"),
                                "cairn test_one_folder_of_another_cluster_costs_nothing[catalog-True]"),
     "another-node-must-agree": (("node/identity/standing.cpp", "return agreeing > 0 &&", "return true ||"),
-                                "cairn test_one_folder_of_another_cluster_costs_nothing[folder-False]"),
+                                "cairn test_one_folder_of_another_cluster_costs_nothing[twin-False]"),
 }
 
 

@@ -53,7 +53,7 @@ def with_own_archive(start: Start, archive: Path) -> Cluster:
 
 
 @pytest.mark.parametrize("part, archive_answers", [
-    ("folder", True), ("folder", False), ("catalog", True), ("folder of 0.3.0", True)])
+    ("folder", True), ("folder", False), ("twin", False), ("catalog", True), ("folder of 0.3.0", True)])
 def test_one_folder_of_another_cluster_costs_nothing(start: Start, tmp_path: Path, part: str,
                                                      archive_answers: bool) -> None:
     other, cluster = (with_own_archive(start, tmp_path / name) for name in ("other", "archive"))
@@ -66,10 +66,14 @@ def test_one_folder_of_another_cluster_costs_nothing(start: Start, tmp_path: Pat
     cluster.run("retain", "r", "--keep-last", 1000)
     cluster.kill(*range(4))
     inner = "catalog" if part == "catalog" else ""
+    mark = cluster.node_dir(2) / "node-name"
+    own_mark = mark.read_bytes()
     shutil.rmtree(cluster.node_dir(2) / inner)
     copy_tree(other.node_dir(2) / inner, cluster.node_dir(2) / inner)
-    if part != "catalog":  # As if it were damaged. It would end the node at once.
-        (cluster.node_dir(2) / "node-name").unlink()
+    if part == "twin":  # The other has the same line, so only the archive and the votes can tell.
+        mark.write_bytes(own_mark)
+    elif part != "catalog":  # As if it were damaged. It would end the node at once.
+        mark.unlink()
     if part == "folder of 0.3.0":
         (cluster.node_dir(2) / "cluster-name").unlink(missing_ok=True)
     if not archive_answers:
