@@ -241,11 +241,16 @@ def test_outcome_denies_no_commit_that_a_recovery_may_have_forgotten(cluster: Cl
 def test_what_nothing_can_tell(cluster: Cluster) -> None:
     """Snapshots from before an outage, put back under hosts that reboot, are a power cut at their moment."""
     with outage_after_snapshots(cluster) as old:
-        put(cluster, "r", 2, KiB)
+        put(cluster, "r", 2, KiB, "--job", "job", "--history", "trust")
         put_back(cluster, old)
     cluster.reboot(*NODES)
     start_all(cluster)
     assert newest(cluster, "r") == 1
+
+    # The owner can tell, and is believed though nothing has asked.
+    cluster.run("recover", "--disks", "older")
+    assert "cannot tell" in cluster.run("outcome", "r", 2, "--job", "job", code=1).err
+    assert "--trust-jobs" in put(cluster, "r", 3, KiB, "--job", "job", "--history", "trust", code=REFUSED).err
 
 
 @pytest.mark.parametrize("seed", range(3))

@@ -37,11 +37,10 @@ void trust_disks(CoordinatorState& state) {
   state.doubt = catalog::Doubt::none;
 }
 
-bool accept_older_disks(CoordinatorState& state) {
-  if (std::exchange(state.doubt, catalog::Doubt::none) == catalog::Doubt::none) return false;
+void accept_older_disks(CoordinatorState& state) {
+  state.doubt = catalog::Doubt::none;
   state.tenancy.accept_old_disks();
   allow_for_old_disks(state.ledger);
-  return true;
 }
 
 }  // namespace cairn::commit

@@ -12,10 +12,9 @@ enum class LogSeen : std::uint8_t { not_yet, older, whole };
 /// Sets CoordinatorState::holdup. Call it in each step, after the halts.
 void review_holdup(CoordinatorState& state, LogSeen log);
 
-/// These take the owner's word, and do nothing unless the disks are in doubt. The first throws Refused if the
-/// disks are known to be older.
+/// Takes the owner's word that the disks are current. Throws Refused if they are known to be older.
 void trust_disks(CoordinatorState& state);
-/// Returns whether they were.
-bool accept_older_disks(CoordinatorState& state);
+/// Also if they are not in doubt, since the owner may know what nothing else can tell.
+void accept_older_disks(CoordinatorState& state);
 
 }  // namespace cairn::commit

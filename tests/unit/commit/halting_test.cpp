@@ -233,7 +233,7 @@ TEST(Halting, DisksInDoubtTellNothingUntilTheArchiveOrTheOwnerEndsIt) {
       cluster.ask(query::Open{saved.run, 1});
       ASSERT_EQ(cluster.answer.not_yet, refused);
       if (refused) continue;
-      const bool forgets = word == Disks::older && holdup != Holdup::none;
+      const bool forgets = word == Disks::older;
       const Ledger ledger(cluster.catalog);
       EXPECT_EQ(may_have_forgotten(ledger.cluster(), 1), forgets);
       EXPECT_EQ(ledger.run(saved.run).open.empty(), forgets);
