@@ -92,7 +92,9 @@ void Tenancy::raise_if_due(ReplyGate& outbox) {
   if (raise_due_ && !awaited_flush_ && !runs(Kind::raise)) {
     raise_due_ = false;
     Tally tally = ledger_.cluster().tally;
-    if (counted_flush_ != outbox.last_write()) {
+    // One more, and a power cut would leave what an older copy of the archive does. So that catches up first.
+    const bool may_count = tally.count != archive_count_.value_or(0) + most_counts_under_way;
+    if (may_count && counted_flush_ != outbox.last_write()) {
       ++tally.count;
       save(tally);
       outbox.add(ledger_.take_changes());
@@ -102,7 +104,7 @@ void Tenancy::raise_if_due(ReplyGate& outbox) {
       raised_until_ = lease_end_;
       return;
     }
-    awaited_flush_ = counted_flush_;
+    awaited_flush_ = outbox.last_write();
   }
   if (!awaited_flush_ || outbox.done() < *awaited_flush_) return;
   awaited_flush_.reset();

@@ -138,5 +138,21 @@ TEST(Tenancy, DisksAreComparedWithTheCounterAndNeitherChangesInDoubt) {
   }
 }
 
+TEST(Tenancy, NoRowOfTermsThatEndBeforeTheirRaiseLeavesTheDisksInDoubt) {
+  Tally tally{7};
+  for (int cuts = 0; cuts < 10; ++cuts) {
+    QuickTerm term(Holder::site, tally);
+    term.count = 7;
+    term.read_only = true;
+    term.run(1s);
+    ASSERT_EQ(term.tenancy->standing(), Standing::level) << cuts;
+    tally = term.ledger.cluster().tally;
+  }
+  QuickTerm term(Holder::site, tally);
+  term.count = 7;
+  term.run(3s);
+  EXPECT_GT(term.count, tally.count);
+}
+
 }  // namespace
 }  // namespace cairn::commit
