@@ -85,3 +85,25 @@ The two writes of the witness take 6.5 µs, beside 950 to 1,180 µs for the cata
 ## Phases
 
 `serving_`, `admitting_`, `uncompared` and `halted()` became `Phase`, with four assertions in `Coordinator::step`. `admitting_` had been a latch, so a cluster whose halt was lifted went on admitting while it waited for the archive.
+
+## What a tester (a model) found
+
+All with real nodes, on a loaded machine. A power cut was a kill of all nodes with their witnesses deleted, so no unsynced write was lost.
+
+| Tried | Outcome |
+|---|---|
+| 294 power cuts at random moments, at once or staggered, with all or some hosts rebooting, under a writer and a reader | No operator. None of 1,760 acknowledged versions was missing, and none of 2,774 answers was old |
+| 30 random rounds of snapshots of some or all folders, outages, failovers and reboots, on 4 to 6 nodes | One drew the case that nothing can tell. In the rest, no old answer before the owner had accepted a loss. Three old disks of six lost unpersisted shards, with an error |
+| `down` and `up`, with and without a reboot or an outage; the upgrade from 0.6.0, and its snapshots afterwards; a folder that is moved or copied | As documented |
+| A `/dev/shm` that is full, read-only, no tmpfs, or has others' files of those names | It serves. No file piles up |
+| An open version of two ranks, and `outcome`, through each kind of start and recovery; a fenced job with every flag | As documented |
+
+**Three power cuts in a row asked the owner.** Random moments never showed it, but a cut just as the cluster began to serve did, at 2 of 14 starts.
+Each term stored a count and died before its raise, and a catalog three ahead passes for one with an older copy of the archive. A larger allowance would only move the case, so a catalog that is two ahead now lets the archive catch up. Then 80 of 80 such starts needed nobody.
+
+**`--disks older` did nothing unless the cluster had asked,** and exited 0. In the case that nothing can tell, the owner is the only one who knows. `outcome` then denied a lost commit, and a fenced job saved. The owner is now always believed.
+
+**The first proof holds, but its window was understated.** An idle cluster's count stands still, so T lasts until its next change. Snapshots from 20 s before an outage went unnoticed.
+Counting in idle times would close that, but [full disks would end every term](one-holder.md). A host that stayed up also goes unheard if its node starts after the others' election. The manual now promises neither.
+
+Not tried: a real reboot, containers, several data disks for each node, and library jobs after `--disks older`.
