@@ -46,6 +46,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [blank-folders](blank-folders.md): More than two blank folders wait, since they may be bare mount points.
 - [node-start](node-start.md): A folder names its cluster, and one rule judges a node's start.
 - [one-holder](one-holder.md): One cluster holds an archive, by a lease and a counter.
+- [one-holder-tested](one-holder-tested.md): Races of three clusters, and what `save` cannot see on NFS.
 - [old-disks](old-disks.md): A witness in memory and the archive's counter notice old disks, and a forgetful recovery voids all sources.
 - [remnants](remnants.md): An heir is kept if the frames that it borrows are left.
 - [upgrade](upgrade.md): Nodes read etcd's files themselves, and merge members that had diverged.
@@ -188,6 +189,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [late-nodes-checked](late-nodes-checked.md): A check found that older packs did not drain first, and that unreadable versions starved later ones.
 - [slow-machines](slow-machines.md): Tests that failed only in CI were reproduced under load and with random sleeps.
 - [ci](ci.md): CI failed by chance because it was short of CPU.
+- [cost-of-the-rules](cost-of-the-rules.md): The rules of 0.7.0 left the main job's stall as it was.
 - [ci-schedule](ci-schedule.md): CI's waits, its schedule, and the manual's examples.
 
 ## Comparisons

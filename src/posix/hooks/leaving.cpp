@@ -78,9 +78,9 @@ void send_errand(const char* call, const Job& job) {
   errands_call = call;
   ::sem_post(&errand_is_due);
   timespec end{};
-  ::clock_gettime(CLOCK_MONOTONIC, &end);
+  ::clock_gettime(CLOCK_REALTIME, &end);  // glibc 2.28 waits by no other clock.
   end.tv_sec += (job.has_spool ? job.settings.deadline : job.settings.timeout) / 1s + 1;
-  while (::sem_clockwait(&errand_is_done, CLOCK_MONOTONIC, &end) != 0) {
+  while (::sem_timedwait(&errand_is_done, &end) != 0) {
     if (errno == EINTR) continue;
     has_failed = true;
     return say_at_once({call, ": the last checkpoint's commit has not ended in time"});
