@@ -89,3 +89,19 @@ the first exited 7, and the second opened the version and exited 4 at its deadli
 **Only rank 0's attributes were kept.** Now every rank's are, and the lowest rank's value where several give a name. Aborting on a difference would break programs that give each rank's host name, as the manual allowed.
 
 **Slurm 26.05 split a heterogeneous step.** The token held `srun`'s port, unless a daemon's title showed that the step had parts, and that title has changed. The port only stands in for the job's start time, so it is left out wherever Slurm gives that. This is imitated from Slurm's variables, and was not run on 26.05.
+
+## What a tester (a model) tried
+
+The tester started a restore and a save in 27 ways from bash, dash, zsh, make, xargs and Python, played about 30 cases of rewinds, notes, marks, prunes and own IDs, and raced 360 saves against notes.
+`examples/minimal` ran unchanged across a note, a rewind and a mark.
+
+**`sh -c` hid a restore.** Debian's dash stays as the parent of even a lone command, so each `os.system`, `shell=True` and quoted recipe of `make` was a job of its own.
+Correct programs were refused, and one that restored step 100 that way, and saved directly, got step 300 as its parent. Such a shell now stands for its caller if its text begins with the child's program
+and has no character that could start another command. That is what bash does by turning into the command. `xargs`, and `cd x && cairn save` under dash, are still jobs of their own: 4 of the 27 are refused.
+
+**A note fences a script that has one token,** as any change of owner does: 114 of 120 saves were refused after the first note. With no token, all 120 passed.
+Leaving the old owner unfenced was rejected, as a later take-over would then fence only the note's token. With the script's own token, the notes cost none of 60 saves with steps, and aborted 2 of 60 without. No save held wrong data.
+
+**A note stays the restart point if a later step below it is marked fit again,** as any save would, and a prune may then take that step.
+
+Not tried: real schedulers, the Python, C and Fortran calls, and failovers.

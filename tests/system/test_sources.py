@@ -33,7 +33,8 @@ def test_a_fresh_start_is_refused_in_a_run_without_steps(shared: Cluster, run: s
 
 @pytest.mark.parametrize("form",
                          ["{}", "id=$({}; exit)", "(cd /; ls; {}) | cat", "timeout 600 nice {}",
-                          "{} &\nwait $!", "setsid --wait {}", "exec {}", "exec timeout 600 {}"])
+                          "{} &\nwait $!", "setsid --wait {}", "exec {}", "exec timeout 600 {}",
+                          "dash -c '{} >/dev/null'", "dash -c 'timeout 600 {}'"])
 def test_a_command_belongs_to_the_script_that_started_it(shared: Cluster, run: str, tmp_path: Path,
                                                          form: str) -> None:
     folder = write(tmp_path / "state", {"x": b"x"})
@@ -43,6 +44,17 @@ def test_a_command_belongs_to_the_script_that_started_it(shared: Cluster, run: s
         script(shared, tmp_path, f"set -o pipefail; {save}", REFUSED)
     script(shared, tmp_path, f"set -o pipefail; cairn restore {run} restart {folder}; {save}")
     assert "saved or read version 1" in shared.run("save", run, "next", folder, code=REFUSED).err
+
+
+def test_a_restore_through_sh_is_a_source_of_its_caller(shared: Cluster, run: str, tmp_path: Path) -> None:
+    """As under Python's os.system. A shell with several commands is a script of its own."""
+    folder = write(tmp_path / "state", {"x": b"x"})
+    save, restore = f"cairn save {run} next {folder}", f"cairn restore {run} 1 {folder}"
+    said = script(shared, tmp_path, f"{save}; {save}; dash -c '{restore}'; {save}", REFUSED).err
+    assert "versions 1 and 2" in said
+    for other in f"{save}; exit", f"{save} && exit", f"eval {save}":
+        said = script(shared, tmp_path, f"{save} --from restart; dash -c '{other}'", REFUSED).err
+        assert "neither saved nor read" in said
 
 
 def test_an_orphan_does_not_belong_to_whoever_adopts_it(shared: Cluster, run: str, tmp_path: Path) -> None:

@@ -47,10 +47,21 @@ std::string name_of(const Stat& process) {
   return fmt::format("{:02x}", fmt::join(std::vector<std::uint8_t>(digest.begin(), digest.end()), ""));
 }
 
-/// All but the first word of its command line, with a zero before and after each.
+/// Its command line, with a zero after each word.
+std::string words_of(pid_t id) { return read_file(fmt::format("/proc/{}/cmdline", id)); }
+
+/// All but the first word, with a zero before and after each.
 std::string arguments_of(pid_t id) {
-  const std::string words = read_file(fmt::format("/proc/{}/cmdline", id));
+  const std::string words = words_of(id);
   return words.substr(std::min(words.find('\0'), words.size()));
+}
+
+/// Whether these are the arguments of a shell that runs this program and nothing else, as under system(3).
+/// Bash turns into such a command, while dash stays as its parent.
+bool runs_only(std::string_view arguments, pid_t program) {
+  const std::string words = words_of(program);
+  const std::string start = fmt::format("{0}-c{0}{1} ", '\0', words.substr(0, words.find('\0')));
+  return arguments.starts_with(start) && arguments.find_first_of(";&|(`\n") == std::string_view::npos;
 }
 
 Starter find_starter() {
@@ -67,7 +78,7 @@ Starter find_starter() {
     const bool is_subshell = parent.only_forked && parent.session != parent.id && parent.parent > 0;
     const std::string theirs = arguments_of(parent.id);
     const bool wraps = theirs.size() > words.size() && theirs.ends_with(words);
-    if (!is_subshell && !wraps) return {name_of(parent), former_self};
+    if (!is_subshell && !wraps && !runs_only(theirs, child.id)) return {name_of(parent), former_self};
     child = parent;
   }
 }

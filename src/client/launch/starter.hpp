@@ -8,7 +8,7 @@ namespace cairn::client {
 /// Each text names one process, and no other on any host at any time.
 struct Starter {
   /// Empty if it has ended, or /proc hides it. A subshell stands for its shell, and a wrapper such as
-  /// `timeout` for whoever started that.
+  /// `timeout`, or `sh -c` with one plain command, for whoever started that.
   std::string name;
   /// A shell may turn into its last command. If this command's process has run others before, this names it.
   std::string former_self;
