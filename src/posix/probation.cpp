@@ -56,6 +56,13 @@ bool Probation::resumes() {
   return follows;
 }
 
+// On several ranks, the commit would have waited for this step. Only --writers says that it may be left out.
+bool Probation::precedes_barrier() const {
+  return stage_ == Stage::after_commit && job_.has_one_writer && job_.settings.writers == Writers::unsaid &&
+         job_.barriers == job_.committed_at.barriers &&
+         Clock::now() - job_.committed_at.time < straight_after;
+}
+
 // A rank may wait long for its turn or its data, so other than for a file that it writes anew, time counts
 // little unless a meeting has shown that all were idle.
 bool Probation::begins_again(const std::string& name, int flags) const {
@@ -89,13 +96,18 @@ void Probation::note_opening(const std::string& name, int flags) {
     if (begins_again(name, flags)) check_has_sign(name);
     return;
   }
-  if (resumes() && !is_known(kind)) {
+  if (resumes() && (!is_known(kind) || (precedes_barrier() && name != sign_))) {
     stray_ = name;
     if (*was_prompt_ && !digits_of(name).empty() && digits_of(name) == digits_of(sign_))
       fail_halved(quote(name) + " comes");
   } else if (!stray_.empty() && kind == first_kind_ && !has_sign(job_)) {
     fail_halved(quote(stray_) + " comes");
   }
+}
+
+void Probation::note_side_file(const std::string& name) {
+  if (awaits_commit()) side_kinds_.insert(kind_of(name));
+  if (precedes_barrier() && !side_kinds_.contains(kind_of(name))) fail_halved(quote(name) + " changes");
 }
 
 void Probation::note_close(const std::string& name) {
@@ -123,15 +135,17 @@ void Probation::note_sign(const std::string& name) {
 }
 
 void Probation::note_renaming(const std::string& from, const std::string& to) {
-  if (!resumes() || sets_aside(from, to)) return;
+  // A sign from one of the checkpoint's own files may come before they all have their last names.
+  const bool may_be_last_name = precedes_barrier() && job_.names.matches(sign_);
+  if (!resumes() || (sets_aside(from, to) && !may_be_last_name)) return;
   stray_ = to;
   if (*was_prompt_) fail_halved(fmt::format("{} becomes {}", quote(from), quote(to)));
 }
 
-void Probation::note_deletion(const std::string& name, bool is_empty_and_saved) {
+void Probation::note_deletion(const std::string& name, bool is_new, bool is_empty_and_saved) {
   if (name == stray_) stray_.clear();
   if (const auto top = matched_part(job_.settings.match.front(), name);
-      top && closed_.contains(kind_of(*top))) {
+      is_new && top && closed_.contains(kind_of(*top))) {
     if (have_computed_ || Clock::now() - busy_.time > straight_after) check_has_sign(name);
     if (written_.erase(name) > 0 && written_.empty()) closed_.clear();  // It was only a probe of the folder.
   }

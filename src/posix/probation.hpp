@@ -36,12 +36,14 @@ class Probation {
 
   /// `flags` are those of open.
   void note_opening(const std::string& name, int flags);
+  /// The rank is about to change a file that --also names.
+  void note_side_file(const std::string& name);
   /// Of a file that this rank has written to.
   void note_close(const std::string& name);
   void note_sign(const std::string& name);
   /// Of a file of the job's last version.
   void note_renaming(const std::string& from, const std::string& to);
-  void note_deletion(const std::string& name, bool is_empty_and_saved);
+  void note_deletion(const std::string& name, bool is_new, bool is_empty_and_saved);
   /// When this rank last closed a file, or any rank before their last meeting.
   const Moment& busy() const { return busy_; }
   /// For a meeting that no sign precedes, with the latest that any rank was `busy`.
@@ -53,6 +55,7 @@ class Probation {
 
   /// Whether this is the rank's first step since the commit, and at most one barrier has come between.
   bool resumes();
+  bool precedes_barrier() const;
   bool is_known(const std::string& kind) const;
   bool begins_again(const std::string& name, int flags) const;
   void check_has_sign(const std::string& name) const;
@@ -64,6 +67,7 @@ class Probation {
   std::string first_kind_;         ///< which it began with this one.
   std::set<std::string> written_;  ///< Those that the first --match names,
   std::map<std::string, std::string> closed_;  ///< and the last part that it matched, by kind.
+  std::set<std::string> side_kinds_;  ///< Of the files of --also that it has changed before the commit.
   std::string sign_;
   Moment busy_;
   bool have_computed_ = false;      ///< All ranks, between then and their last meeting.

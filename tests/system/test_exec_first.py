@@ -41,6 +41,7 @@ def test_the_first_versions_files_are_listed_until_the_flags_have_passed(site: S
     (1, "rename", "marks_after_a_barrier"), (2, "rename", "writes_one_rank_at_a_time"),
     (1, "close", "renames_after_the_close chk.1"), (2, "close", "fails_under_a_temporary_name"),
     (1, "chk*.end", "indexes_late"), (1, "done", "late_name"), (1, "done", "locks_its_first"),
+    (1, "rename", "renames_all_at_the_end"), (1, "chk.*.0", "writes_files_at_once chk.100.0 chk.100.1"),
     (1, "chk*", "writes_files_at_once chk.100.0 chk.100.1"), (1, "chk*", "writes_files_at_once chk.u chk.v")])
 @needs_no_stall
 def test_a_first_checkpoint_may_not_go_on(site: Site, ranks: int, end: str, words: str) -> None:
@@ -56,6 +57,24 @@ def test_a_first_checkpoint_may_not_go_on(site: Site, ranks: int, end: str, word
 def test_a_slow_first_checkpoint_is_not_taken_for_two(site: Site, form: str, way: str) -> None:
     site.exec(2, FLAGS, *CASES, "writes_slowly", form, way)
     assert site.saved() == [1] and len(site.files(1)) == 4
+
+
+@pytest.mark.parametrize("way", ["writes", "renames"])
+@needs_no_stall
+def test_a_side_file_after_a_lone_ranks_sign_must_be_the_end(site: Site, way: str) -> None:
+    def job(end: str) -> str:
+        flags = ["--match", "chk", "--also", "totals", "--end", end]
+        return site.exec(1, flags, *CASES, "writes_its_totals_last", way, succeeds=end == "totals")
+
+    assert '"totals" changes after the first commit' in job("chk") and site.fit() == []
+    job("totals")
+    assert "was given (2, 2)" in job("totals")
+
+
+def test_a_slow_first_checkpoint_may_delete_an_older_one(site: Site) -> None:
+    for ranks in 1, 2:
+        site.exec(ranks, FLAGS, *CASES, "waits_and_deletes_the_old_one")
+    assert site.fit() == [1, 2]
 
 
 @needs_no_stall

@@ -2,6 +2,7 @@
 
 #include "commit/drain/overtaking.hpp"
 #include "commit/ledger/line.hpp"
+#include "commit/ledger/needed.hpp"
 
 namespace cairn::commit {
 
@@ -17,10 +18,18 @@ void Hurry::choose(const Ledger& ledger, bool last) {
 
 std::set<TxnId> Hurry::deferred(const Ledger& ledger) const {
   std::set<TxnId> needed;
-  for (const auto& [run, txn] : chosen_) {
+  const auto add_with_bases = [&](TxnId txn) {
     for (const Record* record = ledger.find(txn); record != nullptr && record->state == State::committed;
          record = record->base ? ledger.find(record->base->txn) : nullptr)
       needed.insert(record->txn);
+  };
+  for (const auto& [name, txn] : chosen_) {
+    const Record* point = ledger.find(txn);
+    if (point == nullptr || point->state != State::committed) continue;
+    add_with_bases(txn);
+    const Ledger::Run& run = ledger.run(name);
+    for (const auto& [version, reason] : needed_by(ledger, run, {point->version}))
+      add_with_bases(run.readable.at(version));
   }
   std::set<TxnId> others;
   if (needed.empty()) return others;

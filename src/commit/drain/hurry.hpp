@@ -10,7 +10,8 @@ class Hurry {
   /// Chooses the versions that go first. A run's choice stands until that version is persisted, or else quick
   /// commits would let none arrive. It is made anew if it is the `last`.
   void choose(const Ledger& ledger, bool last);
-  /// The unpersisted versions that wait for a chosen one. The log can keep their places.
+  /// The unpersisted versions that wait for a chosen one, as it needs none of them. The log can keep their
+  /// places.
   std::set<TxnId> deferred(const Ledger& ledger) const;
 
  private:

@@ -361,3 +361,32 @@ def goes_on_after_a_prune() -> None:
     compute_until("pruned")
     with open("chk.3", "a") as file:
         file.write("the rest")
+
+
+@case
+def renames_all_at_the_end() -> None:
+    for part in "ab":
+        put(f"chk.0.{part}")
+    for part in "ab":
+        os.rename(f"chk.0.{part}", f"chk.1.{part}")
+
+
+@case
+def writes_its_totals_last() -> None:
+    got((get("chk"), get("totals")))
+    for step in 1, 2:
+        put("chk", step)
+        put_by_rename("totals", step) if "renames" in sys.argv else put("totals", step)
+        WORLD.Barrier()
+
+
+@case
+def waits_and_deletes_the_old_one() -> None:
+    step = get("chk.1.0") + 1
+    put(f"chk.{step}.{WORLD.rank}")
+    compute()
+    if step == 2 and WORLD.rank == 0:
+        os.remove("chk.1.0")
+    WORLD.Barrier()
+    if WORLD.rank == 0:
+        put("done")

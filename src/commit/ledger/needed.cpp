@@ -1,4 +1,4 @@
-#include "commit/prune/needed.hpp"
+#include "commit/ledger/needed.hpp"
 
 #include <ranges>
 
