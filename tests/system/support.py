@@ -282,3 +282,14 @@ def digests(cluster: Cluster, run: str, version: int) -> Any:
     """What a new client reads, in the form that begin_and_put returns."""
     with job_of(cluster, run, 1) as reader:
         return succeed(reader.step("open", version=version) + reader.step("read"))[1]
+
+
+@contextlib.contextmanager
+def small_file_system(folder: Path) -> Iterator[list[str]]:
+    """Is mounted there for the commands that begin with the words that it gives."""
+    script = 'mount -t tmpfs -o size=200m tmpfs "$0" && echo && read -r _'
+    folder.mkdir()
+    with subprocess.Popen(["unshare", "--map-root-user", "--mount", "sh", "-c", script, folder],
+                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
+        assert holder.stdout and holder.stdout.readline()
+        yield ["nsenter", "--user", "--mount", "--preserve-credentials", "--target", str(holder.pid)]

@@ -12,7 +12,7 @@ from typing import Any
 import pytest
 from faults.cluster import Command, wait_for
 from jobs import Jobs, in_slurm, jobs_in
-from support import INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start
+from support import INVALID, NOT_FOUND, REFUSED, UNAVAILABLE, MiB, Start, small_file_system
 
 WAIT = "echo $CAIRN_CONFIG >ready; until [ -e go ]; do sleep 0.05; done"
 # The archive takes its log's entries, but no pack.
@@ -324,3 +324,15 @@ def test_orders_work_between_jobs(jobs: Jobs) -> None:
     done = jobs.run(f"{resume(3)}; cairn retain sim")
     assert done.err == "" and "last 9" in done.text
     jobs.check_clean()
+
+
+def test_a_full_archive_can_be_pruned_between_jobs(jobs: Jobs) -> None:
+    with small_file_system(jobs.dir / "small") as inside:
+        def run(script: str, code: int = 0) -> Command:
+            return jobs.spawn(*inside, "env", "-C", jobs.dir, "bash", "-euc", script).finish(code)
+
+        run(f"cairn job --archive small/a --timeout 3m -- sh -ec '{saves(1, 2, size=4 * MiB)}'")
+        assert "No space left" in run("cat /dev/zero >small/other", 1).err
+        # It spends the reserve only after its timeout.
+        run("cairn rm sim 1 --yes --archive small/a --timeout 40s")
+        run("head -c 3M /dev/zero >small/more; cairn get sim 2 k --archive small/a | cmp - v2")

@@ -1,16 +1,13 @@
 """Nothing is evicted unseen, so room for a run's next version is made while the archive is well."""
 
-import contextlib
 import json
 import re
 import subprocess
-from collections.abc import Iterator
-from pathlib import Path
 
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (FULL, MiB, Start, block, check, content, file_sizes, info, node_statuses, put,
-                     put_cold, set_versions_ahead, start_put, whole_status)
+                     put_cold, set_versions_ahead, small_file_system, start_put, whole_status)
 
 NODES = (0, 1, 2, 3)
 FLAGS = ("--nodes", 4, "--capacity", "128MiB")
@@ -220,17 +217,6 @@ def test_a_node_stops_while_puts_wait_for_eviction(cluster: Cluster) -> None:
         wait_for_look(cluster)
         cluster.stop(node)
     assert json.loads(writer.finish().out)["room_wait_s"] > 0.1
-
-
-@contextlib.contextmanager
-def small_file_system(folder: Path) -> Iterator[list[str]]:
-    """Is mounted there for the commands that begin with the words that it gives."""
-    script = 'mount -t tmpfs -o size=200m tmpfs "$0" && echo && read -r _'
-    folder.mkdir()
-    with subprocess.Popen(["unshare", "--map-root-user", "--mount", "sh", "-c", script, folder],
-                          stdin=subprocess.PIPE, stdout=subprocess.PIPE) as holder:
-        assert holder.stdout and holder.stdout.readline()
-        yield ["nsenter", "--user", "--mount", "--preserve-credentials", "--target", str(holder.pid)]
 
 
 @pytest.mark.parametrize("nodes", ["running", "down"])

@@ -124,6 +124,8 @@ void JobBuffer::await_service() {
       fail(Errc::io, "node {} does not start: {}", roll.ended.begin()->first, roll.ended.begin()->second);
     auto answer = attempt([&] { return session_->ask(query::Health{}, {0ms}).health; });
     if (!answer.ok()) trouble = answer.failure();
+    if (trouble.message == commit::superseded_message)
+      fail(Errc::refused, "another job has taken {} while this one was starting", request_.fresh.archive.url);
     return answer.ok() && !answer.value().awaits_archive;
   };
   if (!client::poll(request_.terms.timeout, serves))

@@ -14,6 +14,14 @@ namespace {
 
 constexpr std::string_view brief_note = "brief";
 
+/// Returns whether no cluster has used it. One that has a log is not written, as it may be full.
+bool begin_log(archive::Archive& archive, const archive::Patience& patience) {
+  auto begun = attempt([&] { return archive::has_log(archive, patience); });
+  // A directory with no log refuses to be read.
+  if (begun.code() == Errc::refused || !begun.value()) return archive::initialise_log(archive, patience);
+  return archive::awaits_first_cluster(archive, patience);
+}
+
 }  // namespace
 
 Claim::Claim(const ArchiveConfig& place, const Terms& terms, const std::stop_token& stop)
@@ -23,7 +31,7 @@ Claim::Claim(const ArchiveConfig& place, const Terms& terms, const std::stop_tok
                .name = terms.holder,
                .note = std::string(terms.brief ? brief_note : "")} {
   const archive::Patience patience{terms.timeout, stop};
-  is_first_ = archive::initialise_log(*archive_, patience);
+  is_first_ = begin_log(*archive_, patience);
   take(terms, patience);
   archive::write_with_reserve(*archive_, patience,
                               [&] { archive::write_counter(*archive_, place_, counter_, patience); });
@@ -74,11 +82,10 @@ void Claim::take(const Terms& terms, const archive::Patience& patience) {
     if (judging || taken.code() != Errc::refused) raise(taken.failure());
     if (await_end(terms, began, patience)) continue;
     const auto holder = archive::latest_counter(*archive_, patience);
-    fail(
-        Errc::refused,
-        "{} is in use by {}, and one job has an archive at a time. Give this job an --archive of its own, or "
-        "wait for that one with --wait TIME",
-        place_.url, holder ? printable(holder->name) : "another job");
+    fail(Errc::refused, "{} is in use by {}, and one job has an archive at a time. {}", place_.url,
+         holder ? printable(holder->name) : "another job",
+         terms.brief ? "Try again once that job has started its command, or has ended"
+                     : "Give this job an --archive of its own, or wait for that one with --wait TIME");
   }
 }
 
