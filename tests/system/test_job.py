@@ -244,6 +244,19 @@ def test_when_the_scheduler_ends_all_the_nodes_persist_without_their_job(jobs: J
     jobs.check_clean()
 
 
+def test_a_host_that_is_late_for_the_closing_leaves_too(jobs: Jobs) -> None:
+    job = jobs.start(f"{saves(1)}; cairn persist sim 1; {WAIT}", **in_slurm("c[1-6]"))
+    jobs.await_file("ready", job)
+    late = jobs.processes("c6")
+    jobs.signal(signal.SIGSTOP, "c6")
+    jobs.signal(signal.SIGTERM)
+    job.kill()
+    wait_for("the other hosts to leave", lambda: set(jobs.processes()) <= set(late))
+    jobs.signal(signal.SIGCONT)
+    wait_for("the late host to leave", lambda: not jobs.processes())
+    jobs.check_clean()
+
+
 def test_a_second_interrupt_gives_up_and_names_the_loss(jobs: Jobs) -> None:
     job = jobs.start(f"{HOLD_DRAIN}; {saves(1)}; trap 'echo >told; exit' INT; {WAIT}")
     jobs.await_file("ready", job)

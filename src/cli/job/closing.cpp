@@ -1,6 +1,7 @@
 #include "cli/job/closing.hpp"
 
 #include "archive/counter.hpp"
+#include "archive/handovers.hpp"
 #include "base/interrupt.hpp"
 #include "cli/job/protocol.hpp"
 #include "client/cluster/protocol.hpp"
@@ -32,18 +33,24 @@ void leave_handover(client::Session& session, Millis timeout) {
 void close_in_place_of_job(const std::filesystem::path& shared, const std::set<NodeId>& own, Millis limit) {
   const ClusterConfig config = load_cluster_config(shared / cluster_file);
   client::Session session(config.for_clients(), 1);
+  const auto archive = archive::open(config.archive);
+  const Incarnation incarnation = config.job.value().incarnation;
+  // The other hosts may have closed the buffer and left before this one has asked.
+  const auto is_handed_over = [&] {
+    auto found = attempt([&] { return archive::read_handover(*archive, incarnation, {2s}).has_value(); });
+    return found.ok() && found.value();
+  };
   for (const Instant end = after(limit);; std::this_thread::sleep_for(question_period)) {
     auto answer = attempt([&] { return session.ask(commit::query::WindUp{true, true}, {0ms}); });
     if (has_closed(answer)) break;
-    if (Clock::now() >= end || (!answer.ok() && answer.failure().message == commit::superseded_message))
-      return;
+    if (Clock::now() >= end) return;
+    if (!answer.ok() && (answer.failure().message == commit::superseded_message || is_handed_over())) return;
   }
   if (!own.contains(session.links.map()->coordinator)) return std::this_thread::sleep_for(linger);
   leave_handover(session, linger);
   std::error_code ignored;
   std::filesystem::remove_all(shared, ignored);
-  const auto archive = archive::open(config.archive);
-  if (auto counter = archive::read_counter(*archive, config.job.value().incarnation, {})) {
+  if (auto counter = archive::read_counter(*archive, incarnation, {})) {
     counter->released = true;
     archive::write_counter(*archive, config.archive, *counter, {});
   }
