@@ -78,3 +78,30 @@ Under the real Slurm, 4 to 6 hosts served after 1.5 to 1.7 s from a small archiv
 The time from a host's death to the restart was not measured: its timers come to 8 s, and at most 3 s more for the command to end.
 The comparison with SCR, the cost to a solver beside the nodes, and any run on real machines or on more than 16 hosts. PBS, LSF and Flux have met only stand-ins.
 A reader that uses a running job's buffer does not move to the archive when the job ends.
+
+## A second test
+
+A tester (a model) that had not written this tried it as an ordinary user, with a directory as the archive, on one machine with a load of 80 to 200.
+
+| Tried | Outcome |
+|---|---|
+| 104 rounds of one to four jobs and commands between jobs on one archive, of which one might be killed, paused, interrupted or terminated | No silent loss, no lost pin, no process or folder left |
+| 34 jobs killed or paused among their commits or in their drain, with a successor waiting | Each loss was announced. The old job acknowledged nothing that began after the new one's first commit |
+| 26 jobs on 2 to 6 hosts, with a stand-in for `srun`: ended as by `scancel`, paused in their start, or losing a host there | No loss |
+| An archive that fills, vanishes and returns, or is moved, copied or replaced; odd and relative paths; modes of files | As documented, but for the first find |
+
+### Found and fixed
+
+- Nothing could be pruned from a full directory between jobs. Each job wrote the log's first entry again, and without the reserve.
+- A job that lost the archive while it started waited out its timeout, and exited 6.
+- When agents closed the buffer without their job, one that asked after the others had left kept its nodes for 10 minutes. It now leaves when it sees the handover.
+
+### Found and left
+
+- A host among the first five that dies after it has answered, and before the catalog is founded, ends the job with 6 after its timeout. The command has not run.
+- A paused job that wakes between its successor's verdict and first entry may still persist a version that the successor has just named as lost. That happened 3 times, and errs on the safe side.
+- If an archive is replaced by an empty directory, its job acknowledges until its lease ends, which took 6 s. It wrote no version into the new one, and waits for its own to return.
+
+### Not tried
+
+S3, NFS, IPv6, a real scheduler, `--retries`, time limits, and more than six hosts.
