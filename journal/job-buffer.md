@@ -95,6 +95,8 @@ A tester (a model) that had not written this tried it as an ordinary user, with 
 - Nothing could be pruned from a full directory between jobs. Each job wrote the log's first entry again, and without the reserve.
 - A job that lost the archive while it started waited out its timeout, and exited 6.
 - When agents closed the buffer without their job, one that asked after the others had left kept its nodes for 10 minutes. It now leaves when it sees the handover.
+- The test for that, which pauses one host of six, showed that all agents could leave without writing a handover, so the next job would report a loss that was none.
+  The likely cause is that an agent which is only told "closed" has no map, and so does not know the coordinator. Those with the first five nodes now write it if it is absent after 2 s.
 
 ### Found and left
 

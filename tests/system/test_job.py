@@ -254,6 +254,7 @@ def test_a_host_that_is_late_for_the_closing_leaves_too(jobs: Jobs) -> None:
     wait_for("the other hosts to leave", lambda: set(jobs.processes()) <= set(late))
     jobs.signal(signal.SIGCONT)
     wait_for("the late host to leave", lambda: not jobs.processes())
+    assert jobs.run(resume(1)).err == ""
     jobs.check_clean()
 
 

@@ -152,7 +152,9 @@ void JobBuffer::close(const std::function<bool()>& is_late) {
   std::error_code ignored;
   fs::remove(client_file(), ignored);
   claim_.buffer_closed();
-  if (const auto left = attempt([this] { leave_handover(*session_, request_.terms.timeout); }); !left.ok()) {
+  const auto left = attempt(
+      [this] { leave_handover(*session_, session_->links.map()->coordinator, request_.terms.timeout); });
+  if (!left.ok()) {
     tell(
         "every version is persisted, but the archive could not be told so, and the next job needs "
         "--accept-loss: " +

@@ -3,6 +3,7 @@
 #include "archive/counter.hpp"
 #include "archive/handovers.hpp"
 #include "base/interrupt.hpp"
+#include "catalog/head.hpp"
 #include "cli/job/protocol.hpp"
 #include "client/cluster/protocol.hpp"
 
@@ -19,10 +20,10 @@ bool has_closed(Result<commit::Answer>& answer) {
   return answer.ok() ? answer.value().waits_for.empty() : answer.failure().message == commit::closed_message;
 }
 
-void leave_handover(client::Session& session, Millis timeout) {
+void leave_handover(client::Session& session, NodeId first, Millis timeout) {
   client::Links& links = session.links;
   client::Retry retry({timeout});
-  for (NodeId node = links.map()->coordinator;; node = links.next_usable(node)) {
+  for (NodeId node = first;; node = links.next_usable(node)) {
     const auto reply =
         await(links.start(node, client::Lane::small, protocol::LeaveHandover{}, {Millis::max(), 2s}));
     if (reply.ok()) return;
@@ -46,8 +47,14 @@ void close_in_place_of_job(const std::filesystem::path& shared, const std::set<N
     if (Clock::now() >= end) return;
     if (!answer.ok() && (answer.failure().message == commit::superseded_message || is_handed_over())) return;
   }
-  if (!own.contains(session.links.map()->coordinator)) return std::this_thread::sleep_for(linger);
-  leave_handover(session, linger);
+  NodeId writer = session.links.map()->coordinator;
+  if (!own.contains(writer)) {
+    std::this_thread::sleep_for(linger);
+    // The coordinator's agent may not know that it is, so the catalog's other first members stand in.
+    writer = *own.begin();
+    if (writer >= catalog::most_seats || is_handed_over()) return;
+  }
+  leave_handover(session, writer, linger);
   std::error_code ignored;
   std::filesystem::remove_all(shared, ignored);
   if (auto counter = archive::read_counter(*archive, incarnation, {})) {
