@@ -147,6 +147,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [written-files](written-files.md): A written file is stored as each rank's log, with pages of extents.
 - [exec-stall](exec-stall.md): Reusing the grid search and a cheaper digest shortened the stall of `cairn exec`.
 - [exec-watchers](exec-watchers.md): A thread in each rank commits what has ended, and a late write amends it. Superseded by exec-proofs.
+- [exec-real-programs](exec-real-programs.md): Real programs killed at random under `cairn exec`, and generated ones against 0.6.0.
 - [exec-proofs](exec-proofs.md): `cairn exec` commits only in a call that all writers are in, and gives back what it does not save.
 - [leads-exec](leads-exec.md): What became of the suspicions about `cairn exec`, and how its tests bear pauses.
 - [exec-in-background](exec-in-background.md): With a spool, `cairn exec` commits in the background.
