@@ -40,3 +40,17 @@ The version counts as unchecked and not as damaged, because an error proves no l
 - A reader of the archive alone has no cluster to tell.
 - A lease that a node already has lasts for up to a second after the report.
 - A pruned base whose index has left both tiers cannot have its pack built again. Its shards then stay for as long as an heir needs them.
+
+## What a tester tried
+
+A tester (a model) made chosen packs give status 500 behind an S3 gateway, and refused their new upload for a while. It found no loss and no wrong answer in 13 scenes.
+
+| Scene | Runs | Outcome |
+|---|---|---|
+| `verify` fails. Then nothing more happens, all nodes are killed, or the coordinator is | 4 | `evict` was refused until the pack had been uploaded again |
+| The same for an heir of a pruned base: plainly, with all nodes killed, and with 120 MiB written through a buffer of 128 MiB | 3 | The same. The base's index stayed bad, which no heir reads |
+| A reader fails while three of seven nodes are down, on a version's own pack and on a pruned base's | 2 | The same |
+| A new heir drains over a pruned base's bad pack | 3 | The drain reads none of it, so there is no evidence and `persist` exits 0. The buffer still gave the bytes, and `--archive` failed |
+| All data fails for 70 s while the log answers, and eight versions are verified | 1 | 23 uploads of 9 packs, within the bound above. The cluster was healthy 5 s after the fault's end |
+
+Not tried: a read that fails within a drain, a directory as the archive, and a version of more than 16 segments.

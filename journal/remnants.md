@@ -29,3 +29,17 @@ The copies are made before the base is given up, since the heir's mend may run a
 - Recovery reads the surviving shards of each broken segment that an heir borrows, up to the first frame that the heir lacks.
 - A staged copy has no parity, so the heir awaits repair until it is persisted.
 - Only `recover` makes remnants. The heir of a base that the archive has lost, and the buffer has only in part, is still shown as `lost` by whole segments. Its blocks stay readable while their shards last.
+
+## What a tester tried
+
+A tester (a model) took the shards of three of six nodes, under 14 chains of three versions, with four seeds. Of 112 heirs, 43 could still be read, and `recover` kept just those.
+Every byte was compared after the recovery, the drain, eviction, staging, a prune and the loss of all shards, and with `--archive` alone. `verify` passed both ways. No gap was read as data.
+
+Before the drain, single seeds also had all nodes killed, two more disks lost and a second recovery, or a full buffer.
+One had all nodes killed in three recoveries in a row, each just after it had given up a version.
+
+One bug was found, and is open: `kept-heir-holds-up-its-successor`. A version whose base is a kept heir waits for a repair if it is saved before that heir is persisted.
+It was still waiting 30 s after that, though one that was saved afterwards committed at once, and so did a whole version. The likely cause, by reading: the search for its loan notes the lost base as lacking,
+and nothing takes that back when the remnant has drained, while the repair finds too few shards.
+
+Not tried: arrays, a base of several segments, and a lost disk that returns.
