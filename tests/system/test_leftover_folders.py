@@ -102,7 +102,8 @@ def test_nor_does_it_take_those_of_any_earlier_release(start: Start, tmp_path: P
         for node in NODES:
             (cluster.dir / "logs" / f"node-{node}.log").unlink()
             cluster.roll_back(node, sample.node_dir(node))
-        all_refuse(cluster, "belongs to another cluster, of an earlier release")
+        named = file.name >= "0.7"  # Since then, a folder says whose it is.
+        all_refuse(cluster, "belongs to another cluster, " + ('"c7-' if named else "of an earlier release"))
 
 
 @pytest.mark.parametrize("marked", [True, False])
