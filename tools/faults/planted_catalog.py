@@ -43,7 +43,7 @@ RECOVERY_RULES = {
          (PROPOSER, "(archive_ || election_->unheard()", "(leader_ || archive_ || election_->unheard()")],
         "ACoordinatorWithWitnessesAsksTheArchiveBeforeItRejoins"),
     "a-rejoin-takes-witnesses": Rule(
-        [(PROPOSER, "if (claim() && !is_witnessed(", "if (false && !is_witnessed(")],
+        [(PROPOSER, "if (claim() && !stayed_up(", "if (false && !stayed_up(")],
         "ACoordinatorWhoseMembersHaveRestartedBeginsANewTerm"),
     "a-recovery-confirms-its-promises": Rule([(RECOVERY, "promises_.erase(node);", "{}")],
                                              "APromiseThatWasLostDoesNotCount"),
@@ -60,14 +60,15 @@ RULES = RECOVERY_RULES | {
     # Poll and promise.
     "talk-only-to-polled-lives": Rule([(REPLICA, "request.life == life_", "true")]),
     "ballot-above-every-promise": Rule([
-        (ELECTION, "std::max(highest, answer.state.promised)", "answers_.at(calls.self()).state.promised")]),
+        (ELECTION, "std::max({highest, answer.state.promised, answer.remembered.value_or(Stamp{}).ballot})",
+         "answers_.at(calls.self()).state.promised")]),
     "promise-is-compare-and-swap": Rule(
         [(REPLICA, "state.promised != promise.polled", "state.promised >= promise.ballot")],
         "APromiseIsRefusedIfAnotherCameAfterThePoll"),
     "promise-is-on-disk": Rule([
-        ("catalog/replica.hpp", "history_(sizes.history_bytes) {}",
+        (REPLICA, "history_(sizes.history_bytes) {",
          "history_(sizes.history_bytes) { auto& kept = const_cast<Durable&>(store.state());"
-         " kept.promised = kept.latest().stamp.ballot; }")]),
+         " kept.promised = kept.latest().stamp.ballot;")]),
     "only-granted-promises-count": Rule([
         (ELECTION, "(ballot_ && !reply->granted)", "false"),
         (ELECTION, "= *reply;", "= *reply; if (ballot_) promises_[node].granted = true;")]),
