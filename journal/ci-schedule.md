@@ -75,3 +75,16 @@ A new block, a wrong flag in two others and a wrong method's name were planted, 
 
 `0.6.0-unpersisted.tar.xz` is a cluster that was killed in an outage, with eight unpersisted versions and one open. Its first test failed in two runs of three:
 just after the archive's directory is back, `persist` can still answer with the refusal of the cluster's last try. The test now waits for the drain. The stale refusal stays in the product.
+
+## A whole run
+
+A fresh clone of 805c227 took **34 minutes** on 32 cores, against 38 before and a goal of 28. Compiler and clang-tidy caches were partly warm, so a new machine will take longer than that, and than the estimate above.
+
+| Phase | Seconds |
+|---|---|
+| Lint, tools and builds | 313 |
+| System tests, side by side: release, ASan, TSan | 1,464, 1,505, 1,577 |
+| Known bugs | 116 |
+
+The release build now has 2,240 system tests, and its workers and both sanitizers' keep every core busy. So the rest must come from the tests' own CPU time.
+Five tests failed in each build, none by chance. Four quoted lines of the catalog that had changed, and one took the new stored sample for an old release's. Such tests take no time and so run last, where they were found 25 minutes in.
