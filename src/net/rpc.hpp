@@ -18,7 +18,7 @@ using ReplyOf = typename Message::Reply;
 /// A message with a `priority` field has its body, or that of its reply, paced accordingly.
 template <class Message>
 Priority priority_of(const Message& message) {
-  if constexpr (requires { message.priority; }) return std::min(message.priority, Priority::background);
+  if constexpr (requires { message.priority; }) return std::min(message.priority, last_priority);
   return Priority::small_read;
 }
 

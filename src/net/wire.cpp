@@ -61,7 +61,7 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
   if (layout.kind < Kind::handshake || layout.kind > Kind::withdraw)
     fail(Errc::invalid, "a message is of an unknown kind");
   const auto priority = static_cast<Priority>(layout.pace);
-  if (priority > Priority::background) fail(Errc::invalid, "a message is of an unknown class");
+  if (priority > last_priority) fail(Errc::invalid, "a message is of an unknown class");
   if (priority != Priority::small_read && (layout.body_bytes == 0 || !may_be_paced(layout.kind)))
     fail(Errc::invalid, "only the body of a call or a reply can be paced");
   if (const Status sizes = check_sizes(layout.head_bytes, layout.body_bytes); !sizes.ok()) raise(sizes);

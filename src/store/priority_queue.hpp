@@ -12,7 +12,9 @@ namespace cairn::store {
 template <class T>
 class PriorityQueue {
  public:
-  std::deque<T>& line(Priority priority) { return lines_[static_cast<std::size_t>(priority)]; }
+  std::deque<T>& line(Priority priority) {
+    return lines_[static_cast<std::size_t>(priority == Priority::overdue ? Priority::checkpoint : priority)];
+  }
 
   bool empty() const {
     return std::ranges::all_of(lines_, [](const auto& waiting) { return waiting.empty(); });

@@ -18,7 +18,7 @@ std::uint64_t size_of(const commit::Pack& pack);
 class PackReader {
  public:
   /// Returns when `memory` has room, and the first bytes have come. Only a `loose` segment may have gaps.
-  PackReader(client::Links& links, client::SegmentReader& reader, Budget& memory, const commit::Pack& pack,
+  PackReader(Resources& node, client::SegmentReader& reader, Budget& memory, const commit::Pack& pack,
              std::stop_token stop, bool loose);
 
   /// The part before must have been freed. Throws as SegmentReader does.
@@ -33,6 +33,7 @@ class PackReader {
     std::future<Result<Buffer>> bytes;
   };
 
+  client::ReadMode read_mode() const;
   void gather();
   /// Whether one of its data shards, from that one on, is best rebuilt from the others.
   bool needs_parity(const commit::ClusterMap& map, const format::SegmentRef& segment,
@@ -43,6 +44,7 @@ class PackReader {
   void take_rest_of_segment();
   void reserve(std::size_t bytes);
 
+  const store::DiskSet& store_;
   client::Links& links_;
   client::SegmentReader& reader_;
   Budget& memory_;

@@ -22,7 +22,7 @@ TEST_F(BadClient, AMalformedMessageClosesOnlyItsConnectionAndSaysWhy) {
       {encoded({.kind = Kind::call, .head_bytes = limits::message_head_bytes + 1}), "head of 16777217 bytes"},
       {encoded({.kind = Kind::call, .body_bytes = UINT32_MAX}), "body of 4294967295 bytes"},
       {encoded({.kind = Kind::pulse, .body_bytes = 1}), "cannot have a body"},
-      {encoded({.kind = Kind::call, .body_bytes = 1, .priority = std::bit_cast<Priority>(std::byte{3})}),
+      {encoded({.kind = Kind::call, .body_bytes = 1, .priority = std::bit_cast<Priority>(std::byte{4})}),
        "unknown class"},
       {encoded({.kind = Kind::call, .priority = Priority::checkpoint}), "can be paced"},
       {encoded({.kind = Kind::notice, .body_bytes = 1, .priority = Priority::checkpoint}), "can be paced"},

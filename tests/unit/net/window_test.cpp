@@ -132,6 +132,16 @@ TEST_F(Windows, BackgroundWorkGetsOneByteInSixteenBesideCheckpoints) {
   }
 }
 
+TEST_F(Windows, AnOverdueDrainGetsHalfBesideCheckpointsAndRepairNoMoreThanBefore) {
+  for (const Priority priority : {Priority::checkpoint, Priority::overdue, Priority::background})
+    ask_for(3000, 100, priority);
+  std::map<Priority, int> turns;
+  for (int turn = 0; turn < 1650; ++turn) ++turns[end_oldest()];
+  EXPECT_NEAR(turns[Priority::checkpoint], 800, 20);
+  EXPECT_NEAR(turns[Priority::overdue], 800, 20);
+  EXPECT_NEAR(turns[Priority::background], 50, 5);
+}
+
 TEST_F(Windows, BackgroundWorkHasAnIdleLinkToItselfAndHoldsUpNoCheckpoint) {
   ask_for(20, 100, Priority::background);
   EXPECT_EQ(granted.size(), 10U);
