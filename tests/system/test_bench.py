@@ -178,6 +178,10 @@ def test_hosts_share_the_ranks(shared: Cluster, address: str) -> None:
     figures = shared.json("bench", "--listen", address, "--hosts", 3, "--ranks", 7, "--versions", 2, *SMALL)
     assert figures["wrong_bytes"] == 0 and figures["checked_bytes"] > 3 * 4 * MiB
     assert figures["clock_error_s"] > 0
+    assert [line["step"] for line in figures["timelines"]][1:3] == ["version 2", "restart"]
+    for line, stall in zip(figures["timelines"], figures["stall_s"]["each"]):
+        assert len(line["hosts"]) == 3 and max(host["ended_s"] for host in line["hosts"]) == stall
+        assert all(0 < host["begun_s"] <= host["ended_s"] >= host["finished_s"] for host in line["hosts"])
     assert sorted(other.finish().err.split()[-3] for other in others) == ["1", "2"]
 
 

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/units.hpp"
+#include "client/launch/self.hpp"
 
 namespace cairn::cli::bench {
 namespace {
@@ -61,7 +62,8 @@ Welcome Fleet::admit(const Join& join) {
   if (!remotes_.contains(calling_peer_)) {
     const auto number = static_cast<std::uint32_t>(remotes_.size() + 1);
     if (number == plan_.hosts) fail(Errc::refused, "it already has its {} hosts", plan_.hosts);
-    remotes_[calling_peer_] = {number, fmt::format("host {} ({})", number, join.name), Clock::now()};
+    remotes_[calling_peer_] = {number, join.name, fmt::format("host {} ({})", number, join.name),
+                               Clock::now()};
   }
   return {plan_, caller().number};
 }
@@ -108,9 +110,15 @@ void Fleet::start(Role role, Step step, VersionId version, std::uint32_t attempt
 Tally Fleet::collect() {
   for (; !local_.done(); local_.watch(glance)) remotes_ready(0ms);
   while (!remotes_ready(glance)) local_.watch(0ms);
-  Tally tally = local_.tally();
+  Tally tally;
+  const auto add = [&](const std::string& name, const Tally& host) {
+    tally.add(host);
+    if (host.last_finish > 0)
+      tally.hosts.push_back({name, host.last_begun, host.last_finish, host.last_end, host.cpu_ns});
+  };
+  add(client::own_host(), local_.tally());
   const std::lock_guard lock(mutex_);
-  for (const auto& [peer, remote] : remotes_) tally.add(remote.tally);
+  for (const auto& [peer, remote] : remotes_) add(remote.host, remote.tally);
   return tally;
 }
 

@@ -31,7 +31,8 @@ class Fleet {
  private:
   struct Remote {
     std::uint32_t number = 0;
-    std::string name;
+    std::string host;
+    std::string name;  ///< For messages.
     Instant heard;
     Callback<Order> waiting;  ///< Empty while the host works on an order.
     Tally tally;

@@ -102,9 +102,19 @@ struct CellRead {
   std::uint64_t took_ns = 0;
 };
 
+/// When one host's last process got through each phase of a step.
+struct HostTimes {
+  std::string name;
+  Stamp begun = 0;
+  Stamp finished = 0;
+  Stamp ended = 0;
+  std::uint64_t cpu_ns = 0;
+};
+
 /// What one process, or any number together, saw during one step.
 struct Tally {
   Stamp first_start = std::numeric_limits<Stamp>::max();
+  Stamp last_begun = 0;   ///< `begin` or `restart` returned.
   Stamp last_return = 0;  ///< From commit_async.
   Stamp last_finish = 0;  ///< WriteStats::finished.
   Stamp first_end = std::numeric_limits<Stamp>::max();
@@ -122,9 +132,11 @@ struct Tally {
   std::vector<CellRead> reads;
   std::optional<Stamp> first_death;  ///< Of a writer, if Plan::faults allows that.
   std::string abort_reason;          ///< Likewise.
+  std::vector<HostTimes> hosts;      ///< Filled in by the leading process.
 
   void add(const Tally& other) {
     first_start = std::min(first_start, other.first_start);
+    last_begun = std::max(last_begun, other.last_begun);
     last_return = std::max(last_return, other.last_return);
     last_finish = std::max(last_finish, other.last_finish);
     first_end = std::min(first_end, other.first_end);

@@ -97,7 +97,7 @@ class Rank {
         tally.most_memory_bytes = client_memory_bytes();
         break;
       case Step::restart:
-        return restart(order.version);
+        return restart(order, tally);
       case Step::load:
         return run_.open(order.version).get_many(blocks_);
       default:
@@ -110,6 +110,7 @@ class Rank {
     const std::uint64_t background_before = background_cpu_ns();
     Transaction transaction =
         run_.begin(order.version, me_, {plan_.deadline, WhenFull::wait, plan_.wait_limit, {}});
+    tally.last_begun = stamp_now(order.clock_offset);
     for (std::uint64_t block = share_.first; block < share_.end; ++block) {
       const ReadRequest& held = blocks_[block - share_.first];
       const Layout& layout = workload_.form(block).layout;
@@ -135,13 +136,16 @@ class Rank {
     tally.most_room_wait_ns = stats.room_wait.count();
   }
 
-  void restart(VersionId expected) {
+  void restart(const Order& order, Tally& tally) {
+    const VersionId expected = order.version;
     const auto version = run_.restart(me_);
+    tally.last_begun = stamp_now(order.clock_offset);
     if (!version) fail(Errc::corrupt, "the restart found no version, though {} is committed", expected);
     if (version->id() != expected) {
       fail(Errc::corrupt, "the restart opened version {} instead of {}", version->id(), expected);
     }
     version->get_many(blocks_);
+    tally.last_finish = stamp_now(order.clock_offset);
   }
 
   Plan plan_;

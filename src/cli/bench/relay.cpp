@@ -1,12 +1,10 @@
 #include "cli/bench/relay.hpp"
 
-#include <unistd.h>
-
-#include <array>
 #include <atomic>
 #include <thread>
 
 #include "cli/bench/host.hpp"
+#include "client/launch/self.hpp"
 #include "net/rpc.hpp"
 
 namespace cairn::cli::bench {
@@ -23,10 +21,8 @@ class Relay {
   ~Relay() { network_.stop(); }
 
   Welcome join(Millis timeout) {
-    std::array<char, 256> host_name{};
-    ::gethostname(host_name.data(), host_name.size() - 1);
     for (const Instant deadline = after(timeout);; std::this_thread::sleep_for(beat)) {
-      auto welcome = net::start(*channel_, Join{relay_version, host_name.data()}, timeout).get();
+      auto welcome = net::start(*channel_, Join{relay_version, client::own_host()}, timeout).get();
       if (welcome.ok()) {
         breaks_ = 0;
         timeout_ = welcome.value().plan.timeout;

@@ -11,7 +11,7 @@ namespace cairn::cli::bench {
 inline std::string bench_secret(const ClientConfig& config) { return "bench " + config.secret; }
 
 /// Rises whenever hosts with different programs would disagree on a plan, an order or a block's bytes.
-constexpr std::uint32_t relay_version = 1;
+constexpr std::uint32_t relay_version = 2;
 
 struct Welcome {
   Plan plan;

@@ -56,6 +56,28 @@ Json json_of(const Fault& fault) {
       {"told_s", aborted && tally.first_death ? Json(between(*tally.first_death, tally.last_end)) : Json()}};
 }
 
+/// When each host got through each phase, in seconds from the step's start.
+Json timeline_of(const std::string& step, const Tally& tally) {
+  Json hosts = Json::array();
+  for (const HostTimes& host : tally.hosts) {
+    hosts.push_back({{"name", host.name},
+                     {"begun_s", between(tally.first_start, host.begun)},
+                     {"finished_s", between(tally.first_start, host.finished)},
+                     {"ended_s", between(tally.first_start, host.ended)},
+                     {"cpu_s", seconds(host.cpu_ns)}});
+  }
+  return {{"step", step}, {"start", seconds(tally.first_start)}, {"hosts", hosts}};
+}
+
+Json timelines(const Measurements& seen) {
+  Json out = Json::array();
+  for (const Checkpoint& one : seen.checkpoints)
+    out.push_back(timeline_of(fmt::format("version {}", one.info.version), one.tally));
+  if (seen.buffer_restart) out.push_back(timeline_of("restart", *seen.buffer_restart));
+  if (seen.archive_restart) out.push_back(timeline_of("restart from the archive", *seen.archive_restart));
+  return out;
+}
+
 Json summarise(const Plan& plan, const Measurements& seen) {
   const std::vector<Checkpoint>& all = seen.checkpoints;
   const auto each_version = [&](auto figure, bool measured = true) {
@@ -117,6 +139,7 @@ Json summarise(const Plan& plan, const Measurements& seen) {
                                                            : Json{{"requests", seen.read_traffic.requests},
                                                                   {"bytes", seen.read_traffic.bytes}};
 
+  out["timelines"] = timelines(seen);
   out["faults"] = Json::array();
   for (const Fault& fault : seen.faults) out["faults"].push_back(json_of(fault));
   out["clock_error_s"] = seconds(writes.most_clock_error_ns);
