@@ -34,6 +34,7 @@ std::vector<Parameter> parameters() {
       {"--read-rate N", "Cells a second for each reader, at most [200]"},
       {"--read-time TIME", "How long to read cells of an evicted version [2s]"},
       {"--restart-ranks N", "Ranks of the restarts [three quarters of --ranks]"},
+      {"--common SIZE", "Every rank of a restart first reads the same blocks, of this size in all [none]"},
       {"--no-readers", "The same as --readers 0"},
       {"--no-restart", "Skip both restarts"},
       {"--no-archive", "Skip the wait for the drain, and all that needs an evicted version"},
@@ -67,6 +68,8 @@ void read_data(const Arguments& args, Plan& plan) {
   plan.seed = args.number("--seed").value_or(random_u64() >> 32);
   read_size(args, "--bytes", plan.bytes, 8);
   read_size(args, "--block-size", plan.block_size, 8);
+  read_size(args, "--common", plan.common_bytes, 1);
+  if (plan.common_bytes > plan.bytes) fail(Errc::invalid, "--common must not be more than --bytes");
   plan.data = args.text("--data").value_or(plan.data);
   if (plan.data.empty()) fail(Errc::invalid, "--data takes random, field or a folder");
   if (plan.data != "random" && plan.data != "field") plan.data = std::filesystem::absolute(plan.data);

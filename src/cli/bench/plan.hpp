@@ -44,6 +44,7 @@ struct Plan {
   Millis evicted_read_time = 2s;
 
   std::uint32_t restart_ranks = 0;
+  std::uint64_t common_bytes = 0;  ///< Of the first blocks, which every rank of a restart reads too.
   bool restart = true;
   bool archive = true;
   bool check_all = true;

@@ -24,14 +24,33 @@ std::uint64_t background_cpu_ns() {
   return cpu_ns(CLOCK_PROCESS_CPUTIME_ID) - own;
 }
 
+/// Blocks in a rank's memory.
+struct Held {
+  Held(const Workload& workload, Share held) : share(held), memory(workload.bytes(share)) {
+    blocks.reserve(share.end - share.first);
+    for (std::uint64_t block = share.first; block < share.end; ++block) {
+      std::byte* start = memory.data() + workload.bytes({share.first, block});
+      blocks.push_back({Workload::key(block), 0, start, workload.form(block).size});
+    }
+  }
+
+  void for_each(const std::function<void(std::uint64_t block, ByteSpan)>& visit) const {
+    for (std::uint64_t block = share.first; const ReadRequest& place : blocks)
+      visit(block++, {static_cast<std::byte*>(place.into), place.size});
+  }
+
+  Share share;
+  std::vector<std::byte> memory;
+  std::vector<ReadRequest> blocks;  ///< Each one's key, and its place in that memory.
+};
+
 class Rank {
  public:
   explicit Rank(const Assignment& assignment)
       : plan_(assignment.plan),
         workload_(plan_),
-        share_(workload_.share(assignment.role, assignment.index, assignment.index + 1)),
-        memory_(workload_.bytes(share_)),
-        blocks_(lay_out()),
+        own_(workload_, workload_.share(assignment.role, assignment.index, assignment.index + 1)),
+        common_(workload_, workload_.common(assignment.role)),
         own_memory_bytes_(memory_bytes("VmRSS:")),
         store_(connect(plan_, assignment.config)),
         run_(store_.run(plan_.run)),
@@ -61,35 +80,23 @@ class Rank {
   }
 
  private:
-  std::vector<ReadRequest> lay_out() {
-    std::vector<ReadRequest> blocks;
-    blocks.reserve(share_.end - share_.first);
-    for (std::uint64_t block = share_.first; block < share_.end; ++block) {
-      std::byte* start = memory_.data() + workload_.bytes({share_.first, block});
-      blocks.push_back({Workload::key(block), 0, start, workload_.form(block).size});
-    }
-    return blocks;
-  }
-
-  ByteSpan bytes_of(std::uint64_t block) const {
-    const ReadRequest& held = blocks_[block - share_.first];
-    return {static_cast<std::byte*>(held.into), held.size};
-  }
-
   void perform(const Order& order, Tally& tally) {
     switch (order.step) {
       case Step::hire:
         me_.job = fmt::format("bench-{:016x}", order.version);
         break;
       case Step::generate:
-        for (auto i = share_.first; i < share_.end; ++i) workload_.fill(order.version, i, 0, bytes_of(i));
+        for (const Held* held : {&own_, &common_})
+          held->for_each([&](auto block, ByteSpan bytes) { workload_.fill(order.version, block, 0, bytes); });
         break;
       case Step::check:
-        for (auto i = share_.first; i < share_.end; ++i)
-          workload_.check(order.version, i, 0, bytes_of(i), tally);
+        for (const Held* held : {&own_, &common_}) {
+          held->for_each(
+              [&](auto block, ByteSpan bytes) { workload_.check(order.version, block, 0, bytes, tally); });
+        }
         break;
       case Step::copy:
-        spare_ = memory_;
+        spare_ = own_.memory;
         break;
       case Step::write:
         return write(order, tally);
@@ -99,7 +106,7 @@ class Rank {
       case Step::restart:
         return restart(order, tally);
       case Step::load:
-        return run_.open(order.version).get_many(blocks_);
+        return load(run_.open(order.version));
       default:
         fail(Errc::invalid, "a rank cannot take step {}", static_cast<int>(order.step));
     }
@@ -111,8 +118,8 @@ class Rank {
     Transaction transaction =
         run_.begin(order.version, me_, {plan_.deadline, WhenFull::wait, plan_.wait_limit, {}});
     tally.last_begun = stamp_now(order.clock_offset);
-    for (std::uint64_t block = share_.first; block < share_.end; ++block) {
-      const ReadRequest& held = blocks_[block - share_.first];
+    for (std::uint64_t block = own_.share.first; block < own_.share.end; ++block) {
+      const ReadRequest& held = own_.blocks[block - own_.share.first];
       const Layout& layout = workload_.form(block).layout;
       if (plan_.borrow) {
         transaction.put_borrowed(held.key, held.into, held.size, layout);
@@ -144,16 +151,20 @@ class Rank {
     if (version->id() != expected) {
       fail(Errc::corrupt, "the restart opened version {} instead of {}", version->id(), expected);
     }
-    version->get_many(blocks_);
+    load(*version);
     tally.last_finish = stamp_now(order.clock_offset);
+  }
+
+  void load(const Version& version) {
+    if (!common_.blocks.empty()) version.get_many(common_.blocks);
+    version.get_many(own_.blocks);
   }
 
   Plan plan_;
   Workload workload_;
-  Share share_;
-  std::vector<std::byte> memory_;
+  Held own_;
+  Held common_;
   std::vector<std::byte> spare_;
-  std::vector<ReadRequest> blocks_;  ///< Each one's key, and its place in memory_.
   std::uint64_t own_memory_bytes_;
   Store store_;
   Run run_;

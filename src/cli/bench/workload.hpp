@@ -29,6 +29,10 @@ class Workload {
 
   /// The blocks of a writer's or loader's ranks from `first` up to `end`.
   Share share(Role role, std::uint32_t first, std::uint32_t end) const;
+  /// Those that a process of this role holds beside its share.
+  Share common(Role role) const {
+    return {0, role == Role::loader ? std::min(block_from(plan_.common_bytes), blocks_) : 0};
+  }
 
   void fill(VersionId version, std::uint64_t block, std::uint64_t offset, ByteSpan out) const;
   /// Compares `got` with what fill makes, and adds the result to the tally.
