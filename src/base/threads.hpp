@@ -40,11 +40,10 @@ bool sleep_for(Millis time, const std::stop_token& stop);
 void check_stop(const std::stop_token& stop);
 
 /// Runs each owner's jobs in the order given and the owners' in turn, on up to a fixed number of threads,
-/// which it starts as they are needed and as the host allows.
+/// which it borrows as they are needed and as the host allows.
 class Pool {
  public:
-  /// When the first thread starts, and so whether the constructor or `run` may throw IoError for lack of it.
-  enum class Start : std::uint8_t { at_once, when_needed };
+  using Start = PoolThreads::Start;
 
   explicit Pool(unsigned threads, Start start = Start::at_once);
   ~Pool() { stop(); }
@@ -58,7 +57,6 @@ class Pool {
   void work();
 
   std::mutex mutex_;
-  std::condition_variable wake_;
   FairQueue<std::function<void()>> jobs_;
   std::size_t busy_ = 0;
   bool stopped_ = false;

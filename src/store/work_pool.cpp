@@ -1,16 +1,11 @@
 #include "store/work_pool.hpp"
 
-#include <pthread.h>
-
 #include "base/result.hpp"
 
 namespace cairn::store {
 
-WorkPool::WorkPool(std::size_t most_threads) : staff_(most_threads, [this] { work(); }) {
-  sem_init(&posted_, 0, 0);
-  const std::lock_guard lock(mutex_);
-  staff_.grow();
-}
+WorkPool::WorkPool(std::size_t most_threads)
+    : staff_(most_threads, PoolThreads::Start::at_once, [this] { work(); }) {}
 
 void WorkPool::post(Priority priority, std::function<void()> job) {
   enqueue(priority, std::move(job));
@@ -21,28 +16,26 @@ void WorkPool::enqueue(Priority priority, std::function<void()> job) {
   const std::lock_guard lock(mutex_);
   require(!finishing_, "no job is posted to a finished pool");
   jobs_.line(priority).push_back(std::move(job));
-  if (++unfinished_ > staff_.size()) staff_.grow();
+  ++unfinished_;
+}
+
+void WorkPool::wake() {
+  Wake wake;
+  const std::lock_guard lock(mutex_);
+  staff_.grow(unfinished_, wake);
 }
 
 void WorkPool::finish() {
-  {
-    const std::lock_guard lock(mutex_);
-    finishing_ = true;
-  }
-  for (std::size_t left = staff_.size(); left > 0; --left) wake();
-  staff_.join();
+  std::unique_lock lock(mutex_);
+  finishing_ = true;
+  lock.unlock();
+  wake();
+  lock.lock();
+  staff_.join(lock);
 }
 
 void WorkPool::work() {
-  pthread_setname_np(pthread_self(), "cairn-disk");
-  for (;;) {
-    const timespec end{.tv_sec = std::time(nullptr) +
-                                 std::chrono::ceil<std::chrono::seconds>(PoolThreads::rest).count()};
-    const bool posted = sem_timedwait(&posted_, &end) == 0;
-    std::unique_lock lock(mutex_);
-    if (!posted && !finishing_ && staff_.leaves(true)) return;
-    if (!posted) continue;
-    if (jobs_.empty()) return;  // Only finish wakes a thread with no job.
+  for (std::unique_lock lock(mutex_); !staff_.leaves(!jobs_.empty()); --unfinished_) {
     auto& line = jobs_.next();
     std::function<void()> job = std::move(line.front());
     line.pop_front();
@@ -51,8 +44,6 @@ void WorkPool::work() {
     job();
     job = nullptr;  // What it captured may call back into the store as it dies.
     lock.lock();
-    --unfinished_;
-    if (!finishing_ && staff_.leaves(false)) return;
   }
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <semaphore.h>
-
 #include <functional>
 #include <mutex>
 
@@ -10,7 +8,7 @@
 
 namespace cairn::store {
 
-/// Runs blocking jobs by priority, and in order within one. Threads start as for a Pool.
+/// Runs blocking jobs by priority, and in order within one. Threads are borrowed as for a Pool.
 class WorkPool {
  public:
   explicit WorkPool(std::size_t most_threads);
@@ -20,17 +18,14 @@ class WorkPool {
   void post(Priority priority, std::function<void()> job);
   /// The two halves of post, for a caller that holds a lock: it wakes a thread once it has let go.
   void enqueue(Priority priority, std::function<void()> job);
-  void wake() { sem_post(&posted_); }
-  /// Runs the jobs that remain, and ends the threads.
+  void wake();
+  /// Runs the jobs that remain.
   void finish();
 
  private:
   void work();
 
   std::mutex mutex_;
-  /// Counts the jobs. A condition variable of glibc would make a poster wait
-  /// until the threads that it woke before have got a core.
-  sem_t posted_{};
   PriorityQueue<std::function<void()>> jobs_;
   std::size_t unfinished_ = 0;
   bool finishing_ = false;

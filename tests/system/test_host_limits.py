@@ -104,18 +104,18 @@ def test_nodes_whose_spare_threads_others_have_taken_fail_over(start: Start, tmp
     check(cluster, "r", 1, MiB)
 
 
-def test_idle_nodes_under_a_low_limit_give_their_extra_threads_back(start: Start) -> None:
+def test_idle_nodes_give_their_extra_threads_back(start: Start) -> None:
     cluster = start("--nodes", 4, "--capacity", "512MiB", "--archive-latency", "20ms")
-    stage_under(cluster, ["prlimit", "--nproc=8000"])
+    stage_under(cluster, [])
 
     def threads() -> int:
         return sum(Path(f"/proc/{node.pid}/task").stat().st_nlink for node in cluster.started.values())
 
-    wait_for("no more threads than docs/reference/limits.md says that they need", lambda: threads() <= 4 * 97)
+    wait_for("no more threads than docs/reference/limits.md says that they need", lambda: threads() <= 4 * 42)
 
 
 @pytest.mark.parametrize("wrapper, limit", [
-    (with_threads(40), "ulimit -u"),
+    (with_threads(24), "ulimit -u"),
     pytest.param(["prlimit", f"--as={1500 * MiB}"], "ulimit -v", marks=unsanitized)])
 def test_a_node_with_too_little_names_the_limit(start: Start, wrapper: list[str], limit: str) -> None:
     cluster = start("--nodes", 4, "--capacity", "128MiB")
@@ -135,8 +135,8 @@ def test_a_node_whose_threads_are_taken_while_it_starts_exits(start: Start) -> N
                            0, "--config", cluster.dir / "cluster.toml", program="/usr/bin/env", code=1)
 
     # It tries them all out first, and then opens its disk.
-    needed = int(re.findall(r"needs (\d+) threads", end_after(40).err)[0])
-    for starts in range(needed, needed + 24):
+    needed = int(re.findall(r"needs (\d+) threads", end_after(24).err)[0])
+    for starts in range(needed, needed + 12):
         assert "Resource temporarily unavailable" in end_after(starts).err
 
 

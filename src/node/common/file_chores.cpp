@@ -18,6 +18,12 @@ void FileChores::run(const std::filesystem::path& file, std::function<void()> wo
   chore.serial = ++serial_;
   due_[{Clock::now(), serial_}] = file;
   added_.notify_one();
+  if (!std::exchange(working_, true)) worker_.run([this] { this->work(stopping_.get_token()); });
+}
+
+void FileChores::stop() {
+  stopping_.request_stop();
+  worker_.stop();
 }
 
 std::string FileChores::trouble() const {
@@ -30,9 +36,8 @@ std::string FileChores::trouble() const {
 
 void FileChores::work(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
-  while (!stop.stop_requested()) {
-    if (due_.empty() || Clock::now() < due_.begin()->first.first) {
-      const Instant wake = due_.empty() ? after(1h) : due_.begin()->first.first;
+  while (!stop.stop_requested() && !due_.empty()) {
+    if (const Instant wake = due_.begin()->first.first; Clock::now() < wake) {
       added_.wait_until(lock, stop, wake, [this, known = serial_] { return serial_ != known; });
       continue;
     }
@@ -53,6 +58,7 @@ void FileChores::work(const std::stop_token& stop) {
       spdlog::warn("{}; it will be tried again", done.failure().message);
     due_[{after(retry_period), serial}] = next.mapped();
   }
+  working_ = false;
 }
 
 }  // namespace cairn::node

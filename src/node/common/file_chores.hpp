@@ -15,7 +15,8 @@ class FileChores {
   void run(const std::filesystem::path& file, std::function<void()> work);
   /// Why some work is still undone. Empty if none has failed.
   std::string trouble() const;
-  void stop() { thread_ = {}; }
+  void stop();
+  ~FileChores() { stop(); }
 
  private:
   struct Chore {
@@ -24,6 +25,7 @@ class FileChores {
     std::string trouble;
   };
 
+  /// Returns when none is left.
   void work(const std::stop_token& stop);
 
   mutable std::mutex mutex_;
@@ -32,7 +34,9 @@ class FileChores {
   /// When to try each file. An entry counts only if its serial is still its file's.
   std::map<std::pair<Instant, std::uint64_t>, std::filesystem::path> due_;
   std::uint64_t serial_ = 0;
-  std::jthread thread_ = start_thread(std::bind_front(&FileChores::work, this));
+  bool working_ = false;
+  std::stop_source stopping_;
+  Pool worker_{1};
 };
 
 }  // namespace cairn::node

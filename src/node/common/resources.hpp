@@ -8,6 +8,7 @@
 #include "client/cluster/session.hpp"
 #include "client/segments/memory_pool.hpp"
 #include "node/common/answered_looks.hpp"
+#include "node/common/watch.hpp"
 #include "store/disk_set.hpp"
 
 namespace cairn::node {
@@ -54,6 +55,7 @@ struct Resources {
   const BootId boot = random_u64();
   const MemoryPlan memory{config.node_memory_bytes};
   std::stop_source stopping;
+  Watches watches;
   std::atomic<bool> misses_disk = false;          ///< A shard that it lacks may only be out of reach.
   AddressBook book{membership_of(config.nodes)};  ///< For the catalog. It learns only what is on this disk.
   AnsweredLooks answered_looks;

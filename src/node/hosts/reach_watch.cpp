@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "base/slack.hpp"
 #include "node/common/peer_protocol.hpp"
 
 namespace cairn::node {
@@ -25,7 +26,11 @@ std::shared_ptr<net::Channel> dial(Resources& node, NodeId other) {
 
 }  // namespace
 
-ReachWatch::ReachWatch(Resources& node, net::Router& router) : node_(node) {
+ReachWatch::ReachWatch(Resources& node, net::Router& router)
+    : node_(node),
+      due_(after(look_period)),
+      watch_(node.watches, 0ms, std::bind_front(&ReachWatch::look, this),
+             [this] { return Clock::now() >= due_; }) {
   serve_now<Echo>(router, [](Echo echo) { return std::move(echo.padding); });
   router.on_call<CallBack>([this](CallBack request, net::Call<CallBack> call) {
     const auto channel = dial(node_, request.node);
@@ -57,12 +62,11 @@ bool ReachWatch::none_gets_through(const std::stop_token& stop) const {
   return failed.size() > 1;
 }
 
-void ReachWatch::run(const std::stop_token& stop) {
-  while (sleep_for(look_period, stop)) {
-    auto cut = attempt([&] { return none_gets_through(stop); });
-    if (cut.ok() && unreachable_.exchange(cut.value()) != cut.value())
-      spdlog::warn("this node {}", cut.value() ? problem : "can be reached again");
-  }
+void ReachWatch::look(const std::stop_token& stop) {
+  auto cut = attempt([&] { return none_gets_through(stop); });
+  if (cut.ok() && unreachable_.exchange(cut.value()) != cut.value())
+    spdlog::warn("this node {}", cut.value() ? problem : "can be reached again");
+  due_ = after(silence_among(node_.links().size(), look_period));
 }
 
 }  // namespace cairn::node

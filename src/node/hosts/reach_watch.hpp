@@ -14,18 +14,18 @@ class ReachWatch {
 
   ReachWatch(Resources& node, net::Router& router);
 
-  void start() { thread_ = start_thread(std::bind_front(&ReachWatch::run, this)); }
-  void stop() { thread_ = {}; }
+  void stop() { watch_.stop(); }
   bool unreachable() const { return unreachable_; }
 
  private:
-  void run(const std::stop_token& stop);
+  void look(const std::stop_token& stop);
   /// Asks nodes of other failure domains to call back, until one has got through or enough have not.
   bool none_gets_through(const std::stop_token& stop) const;
 
   Resources& node_;
   std::atomic<bool> unreachable_ = false;
-  std::jthread thread_;
+  Instant due_;
+  Watch watch_;
 };
 
 }  // namespace cairn::node

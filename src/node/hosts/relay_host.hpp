@@ -29,7 +29,6 @@ class RelayHost {
             net::Router& router, std::function<std::string()> problem);
 
   void start() {
-    reach_.start();
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
   }
   void stop() {

@@ -33,8 +33,6 @@ class FolderMounts {
 
   /// For before the node listens. If its folder is new or has moved, this asks the others, and waits.
   void ask_if_new();
-  /// For once it listens.
-  void start();
   /// Tells every node what the archive remembers of it. Throws as the archive does.
   void recall(const archive::Patience& patience);
   /// Asks the archive, since old contents below a mount point do not remember that mount. If this node's
@@ -57,12 +55,14 @@ class FolderMounts {
   std::optional<AwaitedMount> awaited_locked() const;
   void learn(const MountTable& news);
   void outrank_old_folder();
-  void await_record(const std::stop_token& stop);
+  void look_for_record(const std::stop_token& stop);
   MountTable news_for(const std::string& address) const;
   void compare_with(const std::vector<NodeId>& nodes);
-  void keep_nodes_told(const std::stop_token& stop);
+  std::vector<NodeId> untold() const;
+  void tell_nodes();
   MountTable read_archive(const archive::Patience& patience);
-  void keep_archive_told(const std::stop_token& stop);
+  bool owes_archive() const;
+  void tell_archive(const std::stop_token& stop);
   Memory memory() const;
 
   Resources& node_;
@@ -79,10 +79,21 @@ class FolderMounts {
   Memory memory_;
   std::map<NodeId, FolderMount> told_;  ///< What each node has last heard of this one.
 
+  std::atomic<bool> has_told_ = false;
+
+  // Only `archiver_` uses these.
+  bool has_read_ = false;
+  bool has_written_ = false;  ///< A write may land after the next coordinator's, so its writer looks again.
+  MountTable archived_;
+  Instant review_;
+
   FileChores chores_;
-  std::jthread teller_;
-  std::jthread archiver_;  ///< The archive may hang, so it has threads of its own.
-  std::jthread recorded_;
+  Watch teller_{node_.watches, 0ms, [this](const std::stop_token&) { tell_nodes(); },
+                [this] { return !untold().empty(); }};
+  Watch archiver_{node_.watches, 0ms, std::bind_front(&FolderMounts::tell_archive, this),
+                  std::bind_front(&FolderMounts::owes_archive, this)};
+  Watch recorded_{node_.watches, 1s, std::bind_front(&FolderMounts::look_for_record, this),
+                  [this] { return unrecorded_ && !node_.config.job; }};
 };
 
 }  // namespace cairn::node

@@ -21,7 +21,7 @@ class MissingDisks {
  private:
   bool awaits_a_disk() const { return node_.misses_disk || !disks_.unmounted().empty(); }
   void forget();
-  void watch(const std::stop_token& stop);
+  void look(const std::stop_token& stop);
 
   Resources& node_;
   OwnDisks& disks_;
@@ -29,7 +29,7 @@ class MissingDisks {
   std::atomic<bool> returned_ = false;
   Pool checks_{1};
   Pool marks_{1};
-  std::jthread watcher_;
+  Watch watch_{node_.watches, 0ms, std::bind_front(&MissingDisks::look, this), [this] { return !returned_; }};
 };
 
 }  // namespace cairn::node

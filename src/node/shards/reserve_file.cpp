@@ -4,12 +4,9 @@
 #include <spdlog/spdlog.h>
 
 #include "base/file.hpp"
-#include "base/threads.hpp"
 
 namespace cairn::node {
 namespace {
-
-constexpr Millis reserve_period = 1s;
 
 std::filesystem::path reserve_of(const NodeConfig& node) { return node.folder / "reserve"; }
 std::uint64_t reserve_bytes(const NodeConfig& node) { return std::min(node.capacity_bytes / 32, 8 * MiB); }
@@ -36,17 +33,14 @@ void free_reserve_if_full(const NodeConfig& node) {
     spdlog::warn("{} has no space left, so its reserve is given up", node.folder.string());
 }
 
-void tend_reserve(const NodeConfig& node, const std::function<bool()>& in_touch,
-                  const std::stop_token& stop) {
+void tend_reserve(const NodeConfig& node, bool in_touch) {
   const std::uint64_t spare = 2 * reserve_bytes(node);
-  do {
-    std::error_code unknown;
-    if (!holds_reserve(node) && space(node.folder, unknown).available > reserve_bytes(node) + spare) {
-      hold_reserve(node, spare);
-    } else if (!in_touch()) {
-      free_reserve_if_full(node);
-    }
-  } while (sleep_for(reserve_period, stop));
+  std::error_code unknown;
+  if (!holds_reserve(node) && space(node.folder, unknown).available > reserve_bytes(node) + spare) {
+    hold_reserve(node, spare);
+  } else if (!in_touch) {
+    free_reserve_if_full(node);
+  }
 }
 
 }  // namespace cairn::node

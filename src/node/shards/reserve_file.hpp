@@ -2,9 +2,6 @@
 // evicted without a coordinator, and there is none unless the catalog can be written.
 #pragma once
 
-#include <functional>
-#include <stop_token>
-
 #include "base/config.hpp"
 
 namespace cairn::node {
@@ -12,7 +9,7 @@ namespace cairn::node {
 /// Gives up the reserve if the file system, or the quota, has next to nothing left.
 void free_reserve_if_full(const NodeConfig& node);
 
-/// Until the stop: holds the reserve where there is space, and does the above while no coordinator answers.
-void tend_reserve(const NodeConfig& node, const std::function<bool()>& in_touch, const std::stop_token& stop);
+/// Holds the reserve where there is space, and does the above while no coordinator answers.
+void tend_reserve(const NodeConfig& node, bool in_touch);
 
 }  // namespace cairn::node

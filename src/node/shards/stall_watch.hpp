@@ -19,10 +19,10 @@ class StallWatch {
   net::Respond watch(std::uint16_t type, net::Respond respond);
   bool stalled() const { return stalled_; }
   bool set_aside() const { return set_aside_; }
-  void stop() { thread_ = {}; }
+  /// Call it every Watches::period. It needs no other thread, and never waits for a disk.
+  void look();
 
  private:
-  void run(const std::stop_token& stop);
   /// Takes out the calls that have ended, and returns those that have waited too long.
   std::vector<std::shared_ptr<net::Respond>> overdue_calls();
 
@@ -31,7 +31,8 @@ class StallWatch {
   std::atomic<bool> set_aside_ = false;
   std::mutex mutex_;
   std::deque<std::pair<Instant, std::weak_ptr<net::Respond>>> calls_;  ///< With when each came.
-  std::jthread thread_ = start_thread(std::bind_front(&StallWatch::run, this));
+  std::uint64_t oldest_ = 0;                                           ///< The call to a disk.
+  int looks_ = 0;                                                      ///< At that call.
 };
 
 }  // namespace cairn::node

@@ -50,7 +50,7 @@ class ArchiveWatch {
   void stop();
 
  private:
-  void run(const std::stop_token& stop);
+  bool has_work() const;
   bool tell(const format::SegmentRef& failed);
   void tell_untold();
   bool learn_log_end();
@@ -74,7 +74,7 @@ class ArchiveWatch {
   std::stop_source usable_;
 
   Pool answers_{4};
-  std::jthread thread_;
+  Watch watch_;
 };
 
 }  // namespace cairn::node
