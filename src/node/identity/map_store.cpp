@@ -28,7 +28,8 @@ void add_to_members(Membership& members, const Membership& other) {
   }
 }
 
-MapStore::MapStore(Resources& node, net::Router& router) : node_(node), file_(map_file(node.own().folder)) {
+MapStore::MapStore(Resources& node, MetNodes& met, net::Router& router)
+    : node_(node), met_(met), file_(map_file(node.own().folder)) {
   if (const auto loaded = attempt([this] { load(); }); !loaded.ok()) {
     if (loaded.code() == Errc::refused) raise(loaded.failure());
     unread_ = loaded.failure();

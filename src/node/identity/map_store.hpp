@@ -8,6 +8,7 @@
 #include "node/common/peer_protocol.hpp"
 #include "node/common/resources.hpp"
 #include "node/identity/cluster_name.hpp"
+#include "node/identity/met_nodes.hpp"
 
 namespace cairn::node {
 
@@ -27,9 +28,11 @@ class MapStore {
     std::vector<commit::Group> groups;  ///< Empty if no node has kept any.
   };
 
-  MapStore(Resources& node, net::Router& router);
+  /// `met` is shown the maps that it follows.
+  MapStore(Resources& node, MetNodes& met, net::Router& router);
 
-  /// These do not wait.
+  /// These do not wait. The first is for each map that the coordinator sends.
+  void follow(const commit::ClusterMap& map) { met_.note(map), note(map); }
   void note(const commit::ClusterMap& map);
   void learn(const Membership& members, AddressBook::Edition edition);
   /// Whichever of the two nodes has the earlier map gets the later.
@@ -55,6 +58,7 @@ class MapStore {
   void offer(NodeId node, const commit::MapStamp& theirs);
 
   Resources& node_;
+  MetNodes& met_;
   const std::filesystem::path file_;
   mutable std::mutex mutex_;
   commit::ClusterMap kept_;

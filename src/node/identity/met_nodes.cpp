@@ -15,7 +15,7 @@ MetNodes::MetNodes(Resources& node, net::Router& router, std::function<Standing(
   }
   chores_.run(file_, [this] { write_file_durably(file_, seal(met())); });
   net::serve_now<GetStanding>(router, [this, standing = std::move(standing)](GetStanding) {
-    note_map();
+    note(*node_.links().map());
     Standing own = standing();
     own.met = met();
     own.members = *node_.book.read();
@@ -28,12 +28,12 @@ std::set<NodeId> MetNodes::met() const {
   return met_;
 }
 
-void MetNodes::note_map() {
-  const auto map = node_.links().map();
+void MetNodes::note(const commit::ClusterMap& map) {
   const std::lock_guard lock(mutex_);
   const std::size_t before = met_.size();
-  for (NodeId node = 0; node < map->nodes.size(); ++node) {
-    if (map->up(node)) met_.insert(node);
+  if (node_.config.job || (before == map.nodes.size() && (met_.empty() || *met_.rbegin() < before))) return;
+  for (NodeId node = 0; node < map.nodes.size(); ++node) {
+    if (map.up(node)) met_.insert(node);
   }
   if (met_.size() != before) chores_.run(file_, [this] { write_file_durably(file_, seal(met())); });
 }

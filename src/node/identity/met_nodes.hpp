@@ -13,8 +13,8 @@ class MetNodes {
   /// Make it before the folder gets a map. `standing` need not give the nodes or the members.
   MetNodes(Resources& node, net::Router& router, std::function<Standing()> standing);
 
-  /// Call it often. It does not wait.
-  void note_map();
+  /// It does not wait.
+  void note(const commit::ClusterMap& map);
   void stop() { chores_.stop(); }
 
  private:
