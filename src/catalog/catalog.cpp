@@ -36,10 +36,12 @@ void Catalog::send_calls(std::unique_lock<std::mutex>& lock) {
       feed([&] { proposer_.receive(node, ticket, reply); });
     };
     auto link = attempt([&] { return channel(call.request); });
-    if (link.ok())
-      net::call(*link.value(), call.request, call.timeout, done);
-    else
+    if (!link.ok()) {
       done(link.failure());
+      continue;
+    }
+    const Signs signs = link.value()->signs(link.value()->silence());
+    net::call(*link.value(), call.request, patience(call.timeout, signs), done);
   }
 }
 
@@ -62,6 +64,7 @@ void Catalog::start() {
   ticker_ = start_thread([this](const std::stop_token& stop) {
     for (Instant ticked = Clock::now(); sleep_for(timing::tick, stop);) {
       const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked);
+      note_lag(ticked + timing::tick);
       ticked += elapsed;
       tick(elapsed);
     }
@@ -70,8 +73,13 @@ void Catalog::start() {
 
 void Catalog::tick(Millis elapsed) {
   feed([&] {
+    if (standstill_) *standstill_ += std::min(elapsed, timing::longest_tick);
+    const bool hangs = standstill_ > patience(timing::standstill, {own_lag()});
+    if (hangs && holds_term()) proposer_.resign("its coordinator has made no progress");
+    proposer_.set_lag(own_lag());
     proposer_.withdraw(
-        withdrawn_ || (Clock::now() < stepped_back_until_ && replica_.times_called() == calls_at_step_back_));
+        withdrawn_ || hangs ||
+        (Clock::now() < stepped_back_until_ && replica_.times_called() == calls_at_step_back_));
     proposer_.set_date(std::chrono::floor<Millis>(std::chrono::system_clock::now().time_since_epoch()));
     proposer_.tick(elapsed, book_.read());
     if (proposer_.status().problem.empty()) archive_trouble_.clear();
@@ -116,6 +124,11 @@ void Catalog::throw_unless_held() const {
 void Catalog::require_term() {
   const std::lock_guard lock(mutex_);
   throw_unless_held();
+}
+
+void Catalog::show_progress() {
+  const std::lock_guard lock(mutex_);
+  standstill_ = 0ms;
 }
 
 Records Catalog::load(const std::stop_token& stop) {
@@ -175,6 +188,7 @@ void Catalog::submit(std::vector<Change> changes, const std::stop_token& stop) {
 
 void Catalog::resign(const std::string& why) {
   feed([&] {
+    standstill_.reset();
     if (holds_term()) proposer_.resign(why);
   });
 }

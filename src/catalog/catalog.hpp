@@ -18,11 +18,15 @@ class Catalog {
   /// Call it once the node listens. The network must have stopped before the catalog is destroyed.
   void start();
   CatalogStatus status() const;
+  void disconnected(std::uint64_t peer) { replica_.disconnected(peer); }
 
   /// Waits that long at most for this node to win a term. It leads until it resigns or is deposed.
   std::optional<Claim> await_claim(Millis wait, const std::stop_token& stop);
   /// Throws Refused once the term has ended, as do the next two; they throw Unavailable for a stop.
   void require_term();
+  /// From a term's first call on, it ends if the next is long in coming. Then this node does not stand until
+  /// it has called `resign`.
+  void show_progress();
   /// Every record as of the claim.
   Records load(const std::stop_token& stop);
   /// Applies the changes in order. Up to write_bytes of them are all or nothing; a longer list may be cut.
@@ -76,6 +80,7 @@ class Catalog {
   Proposer proposer_;
   Claim claim_;  ///< The last that await_claim returned.
   bool withdrawn_ = false;
+  std::optional<Millis> standstill_;  ///< Since show_progress, without this process's pauses.
   Instant stepped_back_until_;
   std::uint64_t calls_at_step_back_ = 0;
   bool asking_archive_ = false;

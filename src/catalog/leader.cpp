@@ -192,7 +192,7 @@ void Leader::send_page(NodeId node, Follower& follower, const Reply& read, Calls
   send_write(node, follower, std::move(copy), calls);
 }
 
-void Leader::tick(const Membership& members, Millis replace_after, Calls& calls, Millis now) {
+void Leader::tick(const Membership& members, Millis replace_after, Calls& calls, Millis now, Millis lag) {
   for (const Nodes& set : {head_.seats.current, head_.seats.next}) {
     for (const NodeId node : set) follower(node, now);
   }
@@ -204,7 +204,7 @@ void Leader::tick(const Membership& members, Millis replace_after, Calls& calls,
 
   Availability nodes;
   for (auto& [node, follower] : followers_) {
-    if (now - follower.answered >= silence_among(members.size(), timing::call))
+    if (now - follower.answered >= patience(silence_among(members.size(), timing::call), {lag}))
       nodes.silent[node] = now - follower.answered;
     else if (follower.ready())
       nodes.ready.insert(node);
@@ -222,7 +222,8 @@ void Leader::tick(const Membership& members, Millis replace_after, Calls& calls,
   }
   // A slow disk gets the whole time of its call, or a large write could never end.
   const auto recent = [&](const Follower& follower) {
-    return follower.writing != 0 || now - follower.granted < silence_among(members.size(), timing::patience);
+    const Millis limit = patience(silence_among(members.size(), timing::patience), {lag});
+    return follower.writing != 0 || now - follower.granted < limit;
   };
   if (!recent(followers_.at(self_))) defeat_ = "its own copy of the catalog does not answer";
   if (!quorum_of(recent)) defeat_ = "too few of the catalog's members answer it";

@@ -21,7 +21,7 @@ class Leader {
   void submit(std::vector<Change> changes);
   void receive(NodeId node, Ticket ticket, const std::optional<Reply>& reply, Calls& calls, Millis now);
   /// Sends heartbeats, and reconsiders the seats.
-  void tick(const Membership& members, Millis replace_after, Calls& calls, Millis now);
+  void tick(const Membership& members, Millis replace_after, Calls& calls, Millis now, Millis lag = {});
   /// Call it after any of the above.
   void advance(Calls& calls, Millis now);
   /// Tells the nodes that the term has ended. A successor first gets the writes that it may lack.

@@ -4,7 +4,7 @@
 #include <variant>
 #include <vector>
 
-#include "base/clock.hpp"
+#include "base/liveness.hpp"
 #include "catalog/head.hpp"
 #include "catalog/records.hpp"
 
@@ -80,6 +80,7 @@ struct Heard {
   NodeId node = 0;
   Millis silence{0};
   bool full_strength = false;
+  Signs signs;
 };
 
 struct Reply {

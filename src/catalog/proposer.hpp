@@ -39,6 +39,8 @@ class Proposer {
   void tick(Millis elapsed, std::shared_ptr<const Membership> members);
   /// Since 1970. Only the ballot of an election in Doubt depends on it.
   void set_date(Millis date) { date_ = std::max(date, 0ms); }
+  /// This node's own; see Signs.
+  void set_lag(Millis lag) { lag_ = lag; }
   /// Each call must end here by its timeout. No reply means that it failed.
   void receive(NodeId node, Ticket ticket, const std::optional<Reply>& reply);
   std::vector<Call> take_calls() { return calls_.take(); }
@@ -98,6 +100,7 @@ class Proposer {
   Calls calls_;
   Millis date_{0};
   Millis now_{0};
+  Millis lag_{0};
   std::shared_ptr<const Membership> members_;
 
   std::optional<Reply> own_;  ///< The last word of this node's replica.

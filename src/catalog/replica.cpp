@@ -24,7 +24,8 @@ void Replica::witness(const Head& latest, const auto& write) {
 Reply Replica::answer(const Request& request, Millis now) {
   Reply reply{.life = life_};
   if (std::holds_alternative<Poll>(request.body)) {
-    reply.granted = !heard_ || heard_->node == request.from || now - heard_at_ >= timing::loyalty;
+    reply.granted = !heard_ || heard_->node == request.from ||
+                    now - heard_at_ >= patience(timing::loyalty, heard_->signs);
   } else if (request.life == life_) {
     reply.granted = std::visit([this](const auto& body) { return grant(body); }, request.body);
   }

@@ -18,6 +18,16 @@ class Replica {
   /// If not, answer neither blocks nor throws.
   bool needs_disk(const Request& request) const;
 
+  /// The coordinator or candidate that it has heard last.
+  std::optional<NodeId> heard() const { return heard_ ? std::optional(heard_->node) : std::nullopt; }
+  Millis silence(Millis now) const { return now - heard_at_; }
+  /// Takes that one's signs.
+  void note(Signs signs) {
+    if (heard_) heard_->signs = signs;
+  }
+  /// That one's connection has been reset, so nobody need wait for it.
+  void hang_up() { heard_.reset(); }
+
  private:
   bool grant(const Promise& promise);
   bool grant(const Append& append);

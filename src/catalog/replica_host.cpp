@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "catalog/calls.hpp"
 #include "catalog/sqlite_store.hpp"
 
 namespace cairn::catalog {
@@ -29,13 +30,13 @@ void ReplicaHost::receive(Request request, net::Call<Request> call) {
   if (request.from != self_) ++times_called_;
   std::unique_lock lock(mutex_);
   if (queued_ == 0 && replica_ && !replica_->needs_disk(request)) {
-    Reply reply = replica_->answer(request, now());
+    Reply reply = consult(request, call.from);
     lock.unlock();
     return call.reply(std::move(reply));
   }
   ++queued_;
-  thread_.run([this, request = std::move(request), reply = std::move(call.reply)] {
-    auto result = answer(request);
+  thread_.run([this, request = std::move(request), reply = std::move(call.reply), from = call.from] {
+    auto result = answer(request, from);
     {
       const std::lock_guard held(mutex_);
       --queued_;
@@ -49,14 +50,34 @@ std::string ReplicaHost::trouble() const {
   return trouble_;
 }
 
-Result<Reply> ReplicaHost::answer(const Request& request) {
+Result<Reply> ReplicaHost::answer(const Request& request, const std::shared_ptr<net::Peer>& from) {
   if (!replica_ && Clock::now() < next_life_) return Status{Errc::unavailable, trouble()};
   auto reply = attempt([&] {
     if (!replica_) begin_life();
-    return replica_->answer(request, now());
+    return consult(request, from);
   });
   if (!reply.ok()) end_life(reply.failure());
   return reply;
+}
+
+Reply ReplicaHost::consult(const Request& request, const std::shared_ptr<net::Peer>& from) {
+  if (leader_ && leader_->id() == ended_id_) {
+    leader_.reset();
+    replica_->hang_up();
+  }
+  if (leader_) replica_->note(leader_->signs(replica_->silence(now()) - timing::other_beat / 2));
+  const auto before = replica_->heard();
+  Reply reply = replica_->answer(request, now());
+  if (replica_->heard() != before) leader_.reset();
+  if (replica_->heard() == request.from && !is_bulk(request.body)) {
+    leader_ = from;
+    leader_id_ = from->id();
+  }
+  return reply;
+}
+
+void ReplicaHost::disconnected(std::uint64_t peer) {
+  if (peer == leader_id_) ended_id_ = peer;
 }
 
 std::optional<Remembered> ReplicaHost::recall() const {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "base/limits.hpp"
+#include "base/liveness.hpp"
 #include "base/slack.hpp"
 
 namespace cairn::catalog {
@@ -26,6 +27,7 @@ constexpr Millis linger = 20ms;  ///< A poll that could already elect waits this
 constexpr Millis call = 2s;        ///< Then a node counts as down.
 constexpr Millis disk_call = 10s;  ///< For a call that writes.
 constexpr Millis patience = 5s;    ///< Without a quorum for this long, a coordinator resigns.
+constexpr Millis standstill = 5s;  ///< So does one whose own thread makes no progress.
 
 }  // namespace timing
 

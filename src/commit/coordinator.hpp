@@ -24,6 +24,9 @@ class Coordinator {
   void ask(Ticket ticket, Ask ask) { asked_.emplace_back(ticket, std::move(ask)); }
   /// Call it every few tens of milliseconds.
   void pass(Millis elapsed);
+  /// Takes a node's latest signs, for the next `pass`.
+  void note(NodeId node, Signs signs) { state_.roster.note(node, signs); }
+  Millis lag() const { return state_.roster.lag(); }
   /// The time since 1970, for the records.
   void set_wall_clock(Millis wall);
 

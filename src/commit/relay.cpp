@@ -230,7 +230,7 @@ void Relay::sweep() {
   swept_ = now_;
   const std::set<PeerId> renewed = std::exchange(renewed_, {});
   // The coordinator adds its own grace, and the two together make the lease.
-  const Millis limit = std::max(lease_ - timing::return_grace / 2, lease_ / 2);
+  const Millis limit = patience(std::max(lease_ - timing::return_grace / 2, lease_ / 2), {lag_});
   std::vector<PartyId> silent;
   for (auto& [party, entry] : entries_) {
     if (entry.report && renewed.contains(entry.peer)) entry.heard = now_;
@@ -246,7 +246,7 @@ bool Relay::heartbeat_due() const {
 }
 
 bool Relay::in_touch() const {
-  return now_ - served_ < silence_among(map_.nodes.size(), timing::out_of_touch);
+  return now_ - served_ < patience(timing::out_of_touch_among(map_.nodes.size()), signs_);
 }
 
 Relay::Receipts Relay::receipts_of(const std::vector<PartyId>& writers,

@@ -50,6 +50,8 @@ class Relay {
 
   /// Call it every few tens of milliseconds.
   void pass(Millis elapsed);
+  /// Takes the coordinator's signs, and this node's own lag.
+  void note(Signs coordinator, Millis lag) { signs_ = coordinator, lag_ = lag; }
   /// Whether the next take wants fresh facts.
   bool heartbeat_due() const;
   Effects take(std::optional<NodeFacts> facts);
@@ -131,6 +133,8 @@ class Relay {
   Millis beaten_{0};
   Millis batched_{0};
   Millis swept_{0};
+  Signs signs_;
+  Millis lag_{0};
   std::string halted_;
   ClusterMap map_;
 

@@ -77,6 +77,13 @@ bool Connection::tick() {
   return state_ == State::closing;
 }
 
+void Connection::probe() {
+  if (!open()) return;
+  vitals().found_deaf(stream_ ? stream_->unacknowledged() : age() >= tuning::probe_period);
+  if (trusted_ && outbox_.empty() && write_stall() >= tuning::probe_period) send(Kind::pulse, 0, {});
+  loop_->watch(*this);
+}
+
 // Reading.
 
 void Connection::read() {
@@ -118,6 +125,7 @@ void Connection::digest(std::size_t placed, ByteView more) {
     inbox_.filled(placed);
     while (wants_messages()) {
       if (inbox_.stage() == Inbox::Stage::complete) {
+        if (trusted_) vitals().heard(inbox_.lag());
         dispatch(inbox_.take());
       } else if (needs_memory()) {
         if (!std::exchange(memory_asked_, true)) {

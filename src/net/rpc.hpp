@@ -86,6 +86,7 @@ struct Call {
   Owner client = Owner::none;
   std::uint64_t peer = 0;  ///< The connection's Peer::id.
   std::stop_token withdrawn;
+  std::shared_ptr<Peer> from;
 };
 
 /// Passes each message to the handler for its type. Register all handlers before listening.
@@ -106,7 +107,7 @@ class Router {
             }
           };
           handler(std::move(request), {std::move(in.body), std::move(reply), peer->client(), peer->id(),
-                                       std::move(in.withdrawn)});
+                                       std::move(in.withdrawn), peer});
         });
   }
 

@@ -47,6 +47,8 @@ class Handle final : public Peer {
   Owner client() const override { return client_; }
   Instant process_heard() const override { return *heard_; }
   void note_heard() const { heard_->store(Clock::now(), std::memory_order_relaxed); }
+  Vitals& vitals() { return vitals_; }
+  Signs signs(Millis silence) override;
   void notify(Outgoing notice) override;
   void resume(std::function<void()> work) override;
   /// Comes before any other thread sees the handle.
@@ -74,6 +76,7 @@ class Handle final : public Peer {
   CredentialId credential_{};
   Owner client_ = Owner::none;
   Processes::Heard heard_;
+  Vitals vitals_;
 };
 
 class ServerConnection final : public Connection {
@@ -89,6 +92,7 @@ class ServerConnection final : public Connection {
   void grant(std::size_t bytes, Budget::Share share);
 
  private:
+  Vitals& vitals() override { return handle_->vitals(); }
   std::optional<NodeName> own_name() const override { return server_->hooks.name; }
   void on_trusted(const Caller& caller) override;
   void on_closed() override;

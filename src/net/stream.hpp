@@ -50,6 +50,9 @@ class Stream {
   /// How many bytes the other host has taken so far.
   virtual std::uint64_t delivered() = 0;
 
+  /// Whether the other host has failed to acknowledge bytes that were sent again.
+  virtual bool unacknowledged() { return false; }
+
   struct Ends {
     Address own;
     Address other;

@@ -1,6 +1,7 @@
 #include "net/wire.hpp"
 
 #include <bit>
+#include <cmath>
 
 #include "base/crc32c.hpp"
 #include "base/limits.hpp"
@@ -9,11 +10,15 @@ namespace cairn::net {
 namespace {
 
 constexpr std::array<char, 4> magic = {'C', 'R', 'N', 'W'};
+/// A lag travels as the square root of so many.
+constexpr Millis lag_unit = 4ms;
+constexpr double largest_lag_root = 31;
 
 struct Layout {
   std::array<char, 4> magic;
   Kind kind;
-  std::uint8_t pace;
+  std::uint8_t pace : 3;
+  std::uint8_t lag : 5;
   std::uint16_t type;
   std::uint64_t call;
   std::uint32_t head_bytes;
@@ -42,14 +47,16 @@ Status check_sizes(std::size_t head_bytes, std::size_t body_bytes) {
 }
 
 HeaderBytes encode_header(const Header& header) {
-  Layout layout{.magic = magic,
-                .kind = header.kind,
-                .pace = static_cast<std::uint8_t>(header.priority),
-                .type = header.type,
-                .call = header.call,
-                .head_bytes = header.head_bytes,
-                .body_bytes = header.body_bytes,
-                .head_checksum = header.head_checksum};
+  Layout layout{
+      .magic = magic,
+      .kind = header.kind,
+      .pace = static_cast<std::uint8_t>(header.priority),
+      .lag = static_cast<std::uint8_t>(std::min(std::sqrt(header.lag / lag_unit), largest_lag_root)),
+      .type = header.type,
+      .call = header.call,
+      .head_bytes = header.head_bytes,
+      .body_bytes = header.body_bytes,
+      .head_checksum = header.head_checksum};
   layout.checksum = checksum_of(layout);
   return std::bit_cast<HeaderBytes>(layout);
 }
@@ -73,7 +80,7 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
     fail(Errc::invalid, "a handshake of {} bytes is over the limit of {}", layout.head_bytes,
          stranger_head_bytes);
   return {layout.kind,       layout.type,          layout.call, layout.head_bytes,
-          layout.body_bytes, layout.head_checksum, priority};
+          layout.body_bytes, layout.head_checksum, priority,    layout.lag * layout.lag * lag_unit};
 }
 
 }  // namespace cairn::net

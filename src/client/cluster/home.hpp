@@ -90,8 +90,9 @@ class Home {
   /// Moves there if the candidate is in touch.
   void ask(const Contact& candidate);
   void move_to(std::uint64_t number);
-  /// How long the home may leave a report unanswered before another node is tried.
-  Millis patience() const;
+  Signs home_signs() const { return home_.channel->signs(unanswered_.value_or(0ms)); }
+  /// Whether the home has left a report unanswered for so long that another node is tried.
+  bool home_is_late() const;
   void wake_all();
   Millis beat_of(const commit::Writing& writing) const;
   void tick_within(Millis time);

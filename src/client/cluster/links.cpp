@@ -29,6 +29,14 @@ std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   return link;
 }
 
+std::shared_ptr<net::Channel> Links::ready_channel(NodeId node) const {
+  const std::lock_guard lock(mutex_);
+  const auto end = channels_.upper_bound({node, Lane::single});
+  const auto found = std::find_if(channels_.lower_bound({node, Lane::small}), end,
+                                  [](const auto& lane) { return lane.second && lane.second->ready(); });
+  return found == end ? nullptr : found->second;
+}
+
 void Links::dial_ahead() {
   constexpr int at_once = 4;
   for (int left = at_once; left > 0 && next_dialled_ < size(); --left) {
@@ -109,20 +117,25 @@ void Links::poll_inflow() {
 }
 
 void Links::watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
-                  const std::weak_ptr<void>& pending, Millis silence, std::optional<Instant> bulk_since) {
+                  const std::weak_ptr<void>& pending, Wait wait, std::optional<Instant> bulk_since) {
+  const Millis silence = wait.silence;
   network_.schedule(std::max(silence - link->silence(), 10ms), [=, this] {
     if (pending.expired()) return;
     const Millis silent = link->silence();
-    if (silent < silence) return watch(node, link, ticket, pending, silence, bulk_since);
+    if (silent < silence) return watch(node, link, ticket, pending, wait, bulk_since);
+    if (wait.patient && silent < patience(silence, link->signs(silent))) {
+      return network_.schedule(net::tuning::tick,
+                               [=, this] { watch(node, link, ticket, pending, wait, {}); });
+    }
     // A full link loses packets, and a reply that is given up comes all the same, so asking others would only
     // add to the queue. The silence may last as long as replies take, or as this one had been on its way
     // before.
     if (bulk_since) {
       const Millis on_its_way = std::chrono::floor<Millis>(Clock::now() - *bulk_since) - silent;
       const Millis allowed = std::min(std::max(on_its_way, bulk_replies_.usual()), net::tuning::patience);
-      if (silent < allowed) return watch(node, link, ticket, pending, allowed, bulk_since);
+      if (silent < allowed) return watch(node, link, ticket, pending, {.silence = allowed}, bulk_since);
       if (silent < net::tuning::patience && bulk_replies_.many_late(silence_grace / 2, map()->protection()))
-        return watch(node, link, ticket, pending, silent + silence_grace, bulk_since);
+        return watch(node, link, ticket, pending, {.silence = silent + silence_grace}, bulk_since);
     }
     suspect(node);
     {

@@ -27,7 +27,11 @@ constexpr Millis idle_inquiry = 2s;
 struct Wait {
   Millis timeout = std::chrono::hours(1);
   Millis silence = silence_grace;
+  /// No other node can do the work, or moving it would add to the load. So a busy one gets its `patience`.
+  bool patient = false;
 };
+
+constexpr Wait patient_wait{.patient = true};
 
 /// What is known of the way to a node.
 enum class Reach : std::uint8_t {
@@ -49,6 +53,8 @@ class Links {
   /// These throw Unavailable for a node that is not yet known here.
   Address address(NodeId node) const { return book_.at(node).address; }
   std::shared_ptr<net::Channel> channel(NodeId node, Lane lane);
+  /// One of the node's lanes that is ready for a call, or null.
+  std::shared_ptr<net::Channel> ready_channel(NodeId node) const;
   /// Opens the small lanes of a few more nodes, so that their first calls need not wait for a handshake.
   void dial_ahead();
   /// A channel that is the caller's alone.
@@ -76,7 +82,7 @@ class Links {
         },
         std::move(body), std::move(reply_place));
     pending->arm(stop, link, ticket);
-    watch(node, link, ticket, pending, wait.silence, bulk_since);
+    watch(node, link, ticket, pending, wait, bulk_since);
   }
 
   template <class Request>
@@ -160,7 +166,7 @@ class Links {
   std::function<void()> hold(std::shared_ptr<net::Window::Turn> turn);
   void poll_inflow();
   void watch(NodeId node, const std::shared_ptr<net::Channel>& link, std::uint64_t ticket,
-             const std::weak_ptr<void>& pending, Millis silence, std::optional<Instant> bulk_since);
+             const std::weak_ptr<void>& pending, Wait wait, std::optional<Instant> bulk_since);
 
   net::Network& network_;
   AddressBook book_;

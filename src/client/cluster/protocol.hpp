@@ -178,6 +178,8 @@ struct GetMap {
 struct InTouch {
   static constexpr std::uint16_t type = 39;
   using Reply = Done;
+  /// The caller's home, if that may only be busy. A node that is busy too is no better while that one is up.
+  std::optional<NodeId> rather_than;
 };
 
 struct Recovered {

@@ -25,6 +25,12 @@ class NodeSessions {
   /// last call for which rulings were not held back.
   std::vector<NodeId> expire(Millis now, Millis flowing);
 
+  void note(NodeId node, Signs signs) {
+    if (node < nodes_.size()) nodes_[node].signs = signs;
+  }
+  /// The worst among the nodes that are in touch. Word of any rank may be that late.
+  Millis lag() const { return lag_; }
+
   std::uint32_t size() const { return nodes_.size(); }
   bool connected(NodeId node) const { return nodes_[node].connected; }
   Millis last_up(NodeId node) const { return nodes_[node].last_up; }
@@ -123,6 +129,7 @@ class NodeSessions {
     std::uint64_t heeded = 0;  ///< The rulings that it says it has heard.
     Millis unheeded{0};
     Millis heard{0};
+    Signs signs;
     Millis last_up{0};
     Millis last_unhindered{0};  ///< When none of its puts waited for an eviction.
     NodeFacts facts;
@@ -154,6 +161,7 @@ class NodeSessions {
   std::uint64_t chosen_at_ = 0;
   mutable std::uint64_t measured_at_ = 0;
   mutable std::uint64_t live_capacity_ = 0;
+  Millis lag_{0};
   Millis last_stored_{0};
   Millis last_mended_{0};
   Millis fills_shared_{0};

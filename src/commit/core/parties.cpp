@@ -123,8 +123,13 @@ std::vector<PartyId> Parties::orphan_all_at(NodeId home, Millis now) {
 std::vector<PartyId> Parties::take_lapsed(Millis now) {
   if (!lapses_.empty()) forget_told();
   std::vector<PartyId> lapsed;
-  for (const auto& [id, when] : lapses_) {
-    if (when <= now && (find(id)->report.left || !crowd_returns(when, now))) lapsed.push_back(id);
+  const Millis for_gone = grace();
+  const Millis for_orphans = time_to_return(lease_);
+  for (const auto& [id, since] : lapses_) {
+    if (now - since < for_gone) continue;
+    const Party& party = *find(id);
+    const Millis due = since + (party.standing == Standing::gone ? for_gone : for_orphans);
+    if (due <= now && (party.report.left || !crowd_returns(due, now))) lapsed.push_back(id);
   }
   for (const PartyId id : lapsed) {
     set_standing(*find(id), Standing::gone, now);
@@ -134,12 +139,26 @@ std::vector<PartyId> Parties::take_lapsed(Millis now) {
 }
 
 bool Parties::crowd_returns(Millis due, Millis now) const {
-  return now - returned_ < silence_among(roster_.size(), timing::return_grace) &&
-         now - due < timing::report_life;
+  return now - returned_ < grace() && now - due < timing::report_life;
+}
+
+Millis Parties::grace() const {
+  return patience(silence_among(roster_.size(), timing::return_grace), {roster_.lag()});
+}
+
+// It may wait out its patience with a busy home first.
+Millis Parties::time_to_return(Millis lease) const {
+  return std::max(timing::time_to_return(roster_.size(), lease), patience(0ms, {roster_.lag()}) + grace());
+}
+
+// Their leases ran while the predecessor's silence was waited out, but not through a longer outage.
+Millis Parties::due_back() const {
+  return time_to_return(lease_ -
+                        std::min(vacancy_, silence_among(roster_.size(), timing::coordinator_silence)));
 }
 
 bool Parties::all_back(Millis now) const {
-  const Millis due = timing::time_to_return(roster_.size(), lease_);
+  const Millis due = due_back();
   return now > due && !crowd_returns(due, now);
 }
 
@@ -201,9 +220,7 @@ void Parties::set_standing(Party& party, Standing standing, Millis now) {
   if (standing == Standing::present) {
     lapses_.erase(party.report.party);
   } else {
-    lapses_[party.report.party] =
-        now + (standing == Standing::gone ? silence_among(roster_.size(), timing::return_grace)
-                                          : timing::time_to_return(roster_.size(), lease_));
+    lapses_[party.report.party] = now;
   }
 }
 

@@ -38,7 +38,8 @@ struct Party {
 
 class Parties {
  public:
-  Parties(NodeSessions& roster, Millis lease) : roster_(roster), lease_(lease) {}
+  Parties(NodeSessions& roster, Millis lease, Millis vacancy = {})
+      : roster_(roster), lease_(lease), vacancy_(vacancy) {}
 
   /// Takes in a report. Null if it is out of date, or its party has been refused.
   Party* update(NodeId home, Report report, Millis now);
@@ -62,6 +63,8 @@ class Parties {
   std::vector<PartyId> take_lapsed(Millis now);
   /// Whether the parties of an earlier term have had their time to find this coordinator.
   bool all_back(Millis now) const;
+  /// By when they should have.
+  Millis due_back() const;
   /// Has the effect of a party that comes back: no lease ends for a moment.
   void expect_more(Millis now) { returned_ = now; }
 
@@ -92,15 +95,20 @@ class Parties {
   bool turn_away(NodeId home, const Report& report, Millis now);
   /// Whether others are still coming back, so that one who is `due` may only stand in line behind them.
   bool crowd_returns(Millis due, Millis now) const;
+  /// How long one has to turn up at another home.
+  Millis grace() const;
+  /// How long one has to come back once the coordinator has lost its home.
+  Millis time_to_return(Millis lease) const;
   void set_standing(Party& party, Standing standing, Millis now);
   void forget(Party& party, std::optional<Status> refusal = {});
 
   NodeSessions& roster_;
   Millis lease_;
+  Millis vacancy_;  ///< See Settings.
   PartyTable<Party> parties_;
   std::vector<std::uint32_t> at_home_ =
       std::vector<std::uint32_t>(limits::nodes);  ///< How many each node has.
-  std::map<PartyId, Millis> lapses_;
+  std::map<PartyId, Millis> lapses_;              ///< Since when each has not been present.
   std::vector<PartyId> ending_;
   JobCounts jobs_;
   PartyTable<Ended> ended_;  ///< Since `ended_since_`.

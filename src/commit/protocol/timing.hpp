@@ -3,6 +3,7 @@
 
 #include <algorithm>
 
+#include "base/liveness.hpp"
 #include "base/slack.hpp"
 
 namespace cairn::commit::timing {
@@ -19,7 +20,11 @@ constexpr Millis out_of_touch = 2s;            ///< Then a node sends its writer
 /// the price of short delays. See journal/many-nodes.md.
 constexpr std::size_t many_nodes = 64;
 constexpr Millis node_beat_among(std::size_t nodes) {
-  return nodes < 2 * many_nodes ? node_beat : 2 * node_beat;
+  return node_beat * static_cast<int>(std::clamp<std::size_t>(nodes / many_nodes, 1, 4));
+}
+/// By then the others have had the time to replace a coordinator that is gone.
+inline Millis out_of_touch_among(std::size_t nodes) {
+  return std::max(out_of_touch, silence_among(nodes, node_silence));
 }
 /// For how long a node gathers the requests of a large job's ranks.
 constexpr Millis gathering_among(std::size_t nodes) { return std::min(Millis(nodes / 4), node_beat); }
@@ -34,7 +39,7 @@ constexpr Millis exit_grace = 500ms;    ///< For news that a run's owner has jus
 /// How long a party has to come back once the coordinator has lost its home. However short the lease, that
 /// home first has to notice, and to send it away.
 inline Millis time_to_return(std::size_t nodes, Millis lease) {
-  return std::max(lease, silence_among(nodes, out_of_touch + return_grace));
+  return std::max(lease, out_of_touch_among(nodes) + silence_among(nodes, return_grace));
 }
 
 /// The oldest date with which a report can bring in a party. Its client renews the date well before.

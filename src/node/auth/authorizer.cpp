@@ -56,6 +56,7 @@ class MaskedPeer final : public net::Peer {
   CredentialId credential() const override { return peer_->credential(); }
   Owner client() const override { return peer_->client(); }
   Instant process_heard() const override { return peer_->process_heard(); }
+  Signs signs(Millis silence) override { return peer_->signs(silence); }
   void resume(std::function<void()> work) override { peer_->resume(std::move(work)); }
   void notify(net::Outgoing notice) override {
     auto verdict = serial::decode<commit::VerdictNotice>(notice.head);

@@ -15,7 +15,7 @@ using client::Lane;
 
 constexpr Millis search_period = 50ms;
 constexpr Millis recent = 300ms;
-constexpr client::Wait probe_wait{300ms, 1s};
+constexpr Millis probe_wait = 300ms;
 constexpr Millis handover_wait = 1s;
 // Their heartbeats alone take a fifth of a core.
 constexpr std::size_t nodes_per_busy_core = 32;
@@ -59,7 +59,8 @@ CoordinatorHost::CoordinatorHost(Resources& node, OwnArchive& archive, catalog::
   });
   serve_now<FindCoordinator>(router, [this](FindCoordinator) -> std::optional<Announce> {
     const RelayHost::Contact contact = relay_.contact();
-    return contact.silence < recent ? std::optional(contact.coordinator) : std::nullopt;
+    return contact.silence < patience(recent, contact.signs) ? std::optional(contact.coordinator)
+                                                             : std::nullopt;
   });
 }
 
@@ -69,6 +70,7 @@ std::shared_ptr<TermHost> CoordinatorHost::term() const {
 }
 
 void CoordinatorHost::disconnected(std::uint64_t peer) {
+  catalog_.disconnected(peer);
   if (const auto held = term()) held->disconnected(peer);
 }
 
@@ -85,7 +87,7 @@ void CoordinatorHost::ask(commit::Ask question, std::uint64_t peer, Callback<com
   if (const auto held = term()) return held->ask(std::move(question), peer, std::move(reply));
   const RelayHost::Contact contact = relay_.contact();
   if (std::exchange(question.forwarded, true) ||
-      contact.silence > silence_among(node_.links().size(), commit::timing::out_of_touch)) {
+      contact.silence > patience(commit::timing::out_of_touch_among(node_.links().size()), contact.signs)) {
     return reply(failure(Errc::unavailable, "node {} says: {}", node_.self, problem()));
   }
   // A new job's ranks all lack the map, and the coordinator's one thread must not copy it for each.
@@ -104,9 +106,10 @@ void CoordinatorHost::ask(commit::Ask question, std::uint64_t peer, Callback<com
   const bool in_crowd = commit::is_from_crowd(question, node_.links().size());
   auto pass_on = [this, to = contact.coordinator.coordinator, question = std::move(question),
                   reply = std::move(reply)]() mutable {
-    node_.links().call(to, Lane::small, question,
-                       {.timeout = std::clamp(question.hold, 0ms, commit::timing::longest_hold) + 10s},
-                       std::move(reply));
+    node_.links().call(
+        to, Lane::small, question,
+        {.timeout = std::clamp(question.hold, 0ms, commit::timing::longest_hold) + 10s, .patient = true},
+        std::move(reply));
   };
   in_crowd ? gather(std::move(pass_on)) : pass_on();
 }
@@ -156,14 +159,17 @@ void CoordinatorHost::run(const std::stop_token& stop) {
 
 // A coordinator announces itself once. This is for a node that missed that.
 void CoordinatorHost::find_coordinator() {
-  if (relay_.contact().silence < silence_among(node_.links().size(), commit::timing::coordinator_silence)) {
+  const RelayHost::Contact contact = relay_.contact();
+  const auto leader = catalog_.status().leader;
+  const Millis limit = silence_among(node_.links().size(), commit::timing::coordinator_silence);
+  if (contact.silence <
+      (leader == contact.coordinator.coordinator ? patience(limit, contact.signs) : limit)) {
     const std::lock_guard lock(mutex_);
     return trouble_.clear();
   }
-  const auto leader = catalog_.status().leader;
   client::Links& links = node_.links();
   links.call(leader && *leader < links.size() ? *leader : links.any_node(), Lane::small, FindCoordinator{},
-             probe_wait, [this](Result<std::optional<Announce>> answer) {
+             {patience(probe_wait, {own_lag()}), 1s, true}, [this](Result<std::optional<Announce>> answer) {
                if (answer.ok() && answer.value()) relay_.follow(*answer.value());
              });
 }
@@ -201,7 +207,8 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
       .of_job = node_.config.job.has_value(),
       .short_of_cores = active_nodes(members).size() >= nodes_per_busy_core * usable_cores(),
       .holder = holder_of(node_.config, claim, ledger.cluster().founding),
-      .doubt = claim.doubt};
+      .doubt = claim.doubt,
+      .vacancy = cold_start ? 0ms : relay_.contact().silence};
   const auto held = std::make_shared<TermHost>(settings, std::move(ledger), node_.links(), metrics_);
   {
     const std::lock_guard lock(mutex_);

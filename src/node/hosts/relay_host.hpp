@@ -21,6 +21,7 @@ class RelayHost {
     bool in_touch = false;
     std::string halted;
     bool was_served = false;
+    Signs signs;
   };
 
   /// `problem` says why there is no coordinator, for writers that ask.
@@ -29,6 +30,7 @@ class RelayHost {
             net::Router& router, std::function<std::string()> problem);
 
   void start() {
+    measure_lag();
     thread_ = start_thread([this](const std::stop_token& stop) { run(stop); });
   }
   void stop() {
@@ -56,6 +58,8 @@ class RelayHost {
   /// Why the coordinator counts this node as down though it hears it, or null. Its writers must then move, as
   /// their keys would be out of reach.
   const char* why_set_aside() const;
+  /// Needs the lock.
+  Signs coordinator_signs() const { return channel_ ? channel_->signs(relay_.silence()) : Signs{}; }
   void renew_leases(Instant since);
   void run(const std::stop_token& stop);
   void carry_out(commit::Relay::Effects effects, const std::string& problem);
@@ -75,6 +79,7 @@ class RelayHost {
   std::condition_variable_any fed_;
   std::condition_variable taken_;
   std::vector<std::function<void()>> events_;
+  Instant first_fed_;
 
   mutable std::mutex mutex_;
   std::uint32_t most_ranks_ = 0;  ///< Of the versions whose ranks have reported since the last tick.

@@ -20,6 +20,7 @@ constexpr Millis longest_silent = commit::Tenancy::outage_after + 2s;
 
 void TermHost::post(std::function<void()> event) {
   const std::lock_guard lock(mutex_);
+  if (events_.empty()) first_posted_ = Clock::now();
   events_.push_back(std::move(event));
   posted_.notify_one();
 }
@@ -96,7 +97,8 @@ bool TermHost::holds_archive() {
         host->coordinator_.tenancy().hear(ticket, result);
       });
     };
-    nodes_.call(errand_node_, client::Lane::small, RunErrand{std::move(order.errand)}, {1min, 2s}, done);
+    nodes_.call(errand_node_, client::Lane::small, RunErrand{std::move(order.errand)}, {1min, 2s, true},
+                done);
   }
   const bool was_silent = awake_ - held_ > tick_period;
   if (holds) held_ = awake_;
@@ -108,7 +110,8 @@ bool TermHost::holds_archive() {
 }
 
 void TermHost::require_reach(catalog::Catalog& catalog) const {
-  const auto recent = [this](Millis heard) { return awake_ - heard < longest_unreached; };
+  const Millis limit = patience(longest_unreached, {std::max(own_lag(), coordinator_.lag())});
+  const auto recent = [&](Millis heard) { return awake_ - heard < limit; };
   const auto heard = [&](const auto& link) { return recent(link.second.heard); };
   // If most are no better off, a successor would only step back in turn.
   const auto sound = [&](const auto& link) { return heard(link) && !link.second.unreachable; };
@@ -137,13 +140,19 @@ void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_to
     std::unique_lock lock(mutex_);
     posted_.wait_until(lock, stop, ticked + tick_period, [this] { return !events_.empty(); });
     const auto events = std::exchange(events_, {});
+    const Instant waited_since = events.empty() ? ticked + tick_period : first_posted_;
     lock.unlock();
     stepped = Clock::now();
     coordinator_.set_wall_clock(date_now());
     for (const auto& event : events) event();
+    note_lag(waited_since);
     if (const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked); elapsed >= tick_period) {
       ticked += elapsed;
+      const Millis beat = commit::timing::node_beat_among(links_.size());
       awake_ += std::min(elapsed, 5 * tick_period);
+      for (const auto& [node, link] : links_)
+        coordinator_.note(node, link.peer->signs(awake_ - link.heard - beat));
+      catalog.show_progress();
       catalog.require_term();
       require_reach(catalog);
       unpassed += elapsed;

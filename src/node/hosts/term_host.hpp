@@ -54,6 +54,7 @@ class TermHost : public std::enable_shared_from_this<TermHost> {
   mutable std::mutex mutex_;
   std::condition_variable_any posted_;
   std::vector<std::function<void()>> events_;
+  Instant first_posted_;
   std::string problem_;
 
   // Only the serving thread touches these.

@@ -63,7 +63,7 @@ TEST_F(BusyHome, TheLastFinishGoesAtOnceWithAllThatWaits) {
 TEST_F(BusyHome, KeepsItsRanksThroughALongerSilenceOfTheCoordinator) {
   Millis silence{0};
   for (; relay.in_touch() && silence < 1min; silence += 100ms) relay.pass(100ms);
-  EXPECT_EQ(silence, 4 * timing::out_of_touch);
+  EXPECT_EQ(silence, 4 * timing::node_silence);
 }
 
 TEST(ManyNodes, MayBeSilentForLonger) {

@@ -136,8 +136,9 @@ TEST(Orphans, OutlastTheTimeThatTheirHomeTakesToSendThemAway) {
     claim.date.term = 1;
     parties.update(3, claim, 0ms);
     ASSERT_THAT(parties.orphan_all_at(3, 0ms), ElementsAre(1));
-    EXPECT_THAT(parties.take_lapsed(silence_among(nodes, timing::out_of_touch + timing::home_silence)),
-                IsEmpty());
+    EXPECT_THAT(
+        parties.take_lapsed(timing::out_of_touch_among(nodes) + silence_among(nodes, timing::home_silence)),
+        IsEmpty());
     EXPECT_THAT(parties.take_lapsed(15s), ElementsAre(1));
   }
 }

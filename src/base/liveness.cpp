@@ -1,0 +1,56 @@
+#include "base/liveness.hpp"
+
+#include <atomic>
+#include <cmath>
+#include <fstream>
+#include <utility>
+
+namespace cairn {
+namespace {
+
+using Seconds = std::chrono::duration<double>;
+
+constexpr Seconds half_life = 5s;
+constexpr Millis least_noted = 30ms;
+constexpr Millis longest_unread = 1s;
+
+std::atomic<bool> measuring = false;
+/// When the lag will have fallen to a millisecond.
+std::atomic<Instant> fades{};
+
+/// For how long this thread has run or been ready to. A control group's limit counts as a wait for a core.
+std::chrono::nanoseconds demand() {
+  std::int64_t ran = 0;
+  std::int64_t waited = 0;
+  std::ifstream("/proc/thread-self/schedstat") >> ran >> waited;
+  return std::chrono::nanoseconds(ran + waited);
+}
+
+}  // namespace
+
+void measure_lag() { measuring = true; }
+
+void note_lag(Instant due) {
+  if (!measuring) return;
+  thread_local std::chrono::nanoseconds demanded{};
+  thread_local Instant noted;
+  thread_local Instant read;
+  const Instant now = Clock::now();
+  const Instant before = std::exchange(noted, now);
+  // A thread that is called on seldom has little demand in between, and must not pay for reading it.
+  if (now - due < least_noted && now - read < (now - before < 5ms ? 2 * least_noted : longest_unread)) return;
+  read = now;
+  const auto total = demand();
+  const Seconds lag = std::min<Seconds>(now - due, total - std::exchange(demanded, total));
+  if (lag < least_noted) return;
+  const Instant end = now + std::chrono::floor<Millis>(half_life * std::log2(lag / 1ms));
+  for (Instant known = fades; known < end && !fades.compare_exchange_weak(known, end);) {
+  }
+}
+
+Millis own_lag() {
+  if (!measuring) return 0ms;
+  return Millis(static_cast<Millis::rep>(std::exp2((fades.load() - Clock::now()) / half_life)));
+}
+
+}  // namespace cairn
