@@ -162,8 +162,9 @@ struct ClusterStatus {
   std::uint64_t unpersisted_versions = 0;
   std::uint64_t drain_backlog_bytes = 0;
   std::uint64_t versions_awaiting_repair = 0;
-  Activity activity;     ///< Empty without a coordinator.
-  std::string survives;  ///< The loss of any one "node", "host" or "rack". Empty if that is not assured.
+  Activity activity;         ///< Empty without a coordinator.
+  std::string survives;      ///< The loss of any one "node", "host" or "rack". Empty if that is not assured.
+  std::uint32_t parity = 0;  ///< Of new versions. 0 with no coordinator.
   std::vector<std::string> changes;  ///< Nodes that are being retired or replaced, and what each waits for.
   /// It is healthy, but for an outage of the archive or a drain that has stopped.
   bool buffer_healthy = false;

@@ -88,6 +88,7 @@ struct ClusterConfig {
   Tls tls = Tls::on;
   std::string name;  ///< Random. See node/identity/cluster_line.hpp.
   std::optional<JobConfig> job;
+  Protection protection;  ///< See protection_of.
 
   /// With the owner's credential.
   ClientConfig for_clients() const;
@@ -115,6 +116,12 @@ std::string to_toml(const std::vector<Address>& nodes);
 constexpr Millis shortest_silence = 100ms;
 /// A client's heartbeats are too far apart to keep a shorter one.
 constexpr Millis shortest_lease = 1s;
+
+/// These throw Invalid for a parity that is not offered, and for too few or too many nodes.
+Protection protection_with(std::uint64_t parity);
+void check_node_count(std::size_t count, Protection protection);
+/// For messages: "a cluster", with its parity unless that is the default.
+std::string name_cluster_with(Protection protection);
 
 /// Throws Invalid if a path for a configuration starts with ~ or has a variable, which nothing would expand.
 void check_expanded(std::string_view path);

@@ -9,7 +9,7 @@ namespace cairn {
 namespace {
 
 Domains named_by(const Membership& members, DomainKind kind) {
-  Domains domains{kind};
+  Domains domains{.kind = kind, .protection = protection_of(members)};
   std::map<std::string_view, std::uint32_t> numbers;
   for (const NodeRecord& node : members) {
     const std::string& name = kind == DomainKind::rack ? node.rack : node.host;
@@ -47,7 +47,7 @@ Domains domains_of(const Membership& members) {
         2 * striping.usable_nodes() >= static_cast<double>(active.size()))
       return domains;
   }
-  return {};
+  return {.protection = protection_of(members)};
 }
 
 Striping striping_of(std::vector<std::uint32_t> sizes, std::uint32_t width) {

@@ -36,13 +36,13 @@ struct Domains {
   Striping striping(const std::vector<NodeId>& nodes) const;
 };
 
-/// Racks if the active nodes are in enough of them, or else hosts, or else nodes. Enough means four, and even
-/// enough in size that half of the nodes' room can be filled.
+/// Racks if the active nodes are in enough of them, or else hosts, or else nodes. Enough means four, or five
+/// with parity 3, and even enough in size that half of the nodes' room can be filled.
 Domains domains_of(const Membership& members);
 
 /// `width` is from 1 to the number of domains.
 Striping striping_of(std::vector<std::uint32_t> sizes, std::uint32_t width);
-/// The width that stores the most data. It is below four only if the domains are fewer.
+/// The width that stores the most data. It is below fewest_domains() only if they are fewer.
 Striping best_striping(const std::vector<std::uint32_t>& sizes, Protection protection);
 /// How many nodes' worth of room is in use for data, and not for parity, when the first node is full.
 inline double data_nodes(const Striping& striping, Protection protection) {

@@ -28,7 +28,7 @@ constexpr std::uint32_t ranks = 800'000;     ///< One message names them all.
 constexpr std::size_t open_versions = 1024;  ///< In the whole cluster.
 constexpr std::size_t min_client_memory_bytes = 8 * MiB;
 
-constexpr std::uint32_t min_nodes = Protection{}.fewest_domains();
+constexpr std::uint32_t min_nodes = Protection{}.fewest_nodes();
 constexpr std::uint32_t nodes = 1024;
 constexpr std::size_t min_node_capacity_bytes = 1 * MiB;
 

@@ -28,6 +28,12 @@ Membership membership_of(const std::vector<NodeConfig>& nodes) {
   return members;
 }
 
+Membership membership_of(const ClusterConfig& config) {
+  Membership members = membership_of(config.nodes);
+  for (NodeRecord& member : members) member.protection = config.protection;
+  return members;
+}
+
 Membership membership_of(const std::vector<Address>& nodes) {
   Membership members;
   for (const Address& address : nodes)
@@ -39,6 +45,14 @@ std::vector<NodeId> active_nodes(const Membership& members) { return nodes_befor
 
 std::vector<NodeId> present_nodes(const Membership& members) {
   return nodes_before(members, Tenure::retired);
+}
+
+Protection protection_of(const Membership& members) {
+  Protection strongest;
+  for (const NodeRecord& member : members) {
+    if (member.active()) strongest = std::max(strongest, member.protection);
+  }
+  return strongest;
 }
 
 AddressBook::AddressBook(Membership configured)

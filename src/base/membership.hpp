@@ -31,6 +31,7 @@ struct NodeRecord {
   std::string rack;
   Tenure tenure = Tenure::active;
   std::optional<NodeId> replaces;  ///< That node leaves once this one is up.
+  Protection protection;           ///< As its own configuration has it.
 
   bool active() const { return tenure == Tenure::active; }
   bool retired() const { return tenure == Tenure::retired; }
@@ -42,12 +43,17 @@ using Membership = std::vector<NodeRecord>;
 
 NodeRecord record_of(const NodeConfig& node);
 Membership membership_of(const std::vector<NodeConfig>& nodes);
+Membership membership_of(const ClusterConfig& config);
 /// From a client's list, in which a retired node has no address.
 Membership membership_of(const std::vector<Address>& nodes);
 
 /// The numbers of the nodes that are active, or that have not yet retired.
 std::vector<NodeId> active_nodes(const Membership& members);
 std::vector<NodeId> present_nodes(const Membership& members);
+
+/// Of new stripes and the catalog: the strongest that an active node is set to. So a node that has missed an
+/// edit of the configuration never weakens it, whoever coordinates.
+Protection protection_of(const Membership& members);
 
 /// What a process knows of the membership: its configuration, brought up to date by the catalog's record.
 /// The configuration's addresses stand, since a host may know a node by another name. Safe on many threads.

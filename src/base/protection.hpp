@@ -26,6 +26,13 @@ struct Protection {
   /// So many failure domains still take the narrowest stripe while one is down.
   constexpr std::uint32_t fewest_domains() const { return narrowest() + 1; }
 
+  /// A majority of so many catalog members outlives as many failures as a whole stripe.
+  constexpr std::uint32_t catalog_seats() const { return 2 * parity + 1; }
+  /// The least parity promises only one failure, which a catalog of four members survives too.
+  constexpr std::uint32_t fewest_nodes() const {
+    return parity == least_parity ? fewest_domains() : catalog_seats();
+  }
+
   constexpr std::uint32_t data_shards(std::uint32_t width) const { return width - parity; }
   /// The part of a stripe's room that is not parity.
   constexpr double data_part(double width) const { return (width - parity) / width; }

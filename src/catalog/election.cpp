@@ -8,7 +8,7 @@ namespace {
 bool in_every_quorum(const Seats& seats, const Replies& replies, const auto& test) {
   const auto passes = [&](NodeId node) { return replies.contains(node) && test(replies.at(node)); };
   return seats.each_set(
-      [&](const Nodes& set) { return std::ranges::count_if(set, passes) + quorum > set.size(); });
+      [&](const Nodes& set) { return std::ranges::count_if(set, passes) + quorum_among(set) > set.size(); });
 }
 
 }  // namespace
@@ -36,7 +36,7 @@ Votes count_votes(const Head& own, const Replies& replies) {
   const auto among = [](const Nodes& set, const Nodes& nodes) -> std::size_t {
     return std::ranges::count_if(set, [&](NodeId node) { return nodes.contains(node); });
   };
-  const auto steady_quorum = [&](const Nodes& set) { return among(set, steady) >= quorum; };
+  const auto steady_quorum = [&](const Nodes& set) { return among(set, steady) >= quorum_among(set); };
   // What a steady quorum lacks was never acknowledged.
   if (own.seats.each_set(steady_quorum)) return Votes::steady;
   if (ahead) return Votes::outdated;

@@ -11,10 +11,13 @@ namespace cairn::catalog {
 
 using Nodes = std::set<NodeId>;
 
-constexpr std::size_t most_seats = 5;
+/// A catalog is founded with so many, and then grows to Protection::catalog_seats.
+constexpr std::size_t first_seats = 5;
 constexpr std::size_t fewest_seats = 4;
-/// Of either number of seats, this many must store a write or confirm a ballot.
+/// The smallest quorum of any catalog. Fewer nodes can do nothing on their own.
 constexpr std::size_t quorum = 3;
+/// So many of these members must store a write or confirm a ballot.
+inline std::size_t quorum_among(const Nodes& seats) { return std::max(quorum, seats.size() / 2 + 1); }
 
 /// Names one election. The first of an incarnation has the number 1.
 struct Ballot {

@@ -27,7 +27,7 @@ template <class Test>
 bool Leader::quorum_of(const Test& test) const {
   return head_.seats.each_set([&](const Nodes& set) {
     const auto passes = [&](NodeId node) { return followers_.contains(node) && test(followers_.at(node)); };
-    return std::cmp_greater_equal(std::ranges::count_if(set, passes), quorum);
+    return std::cmp_greater_equal(std::ranges::count_if(set, passes), quorum_among(set));
   });
 }
 
@@ -133,7 +133,8 @@ void Leader::begin_next(const Calls& calls) {
   if (seats.changing()) return write_next({seats.next}, {});
   // A change cannot be called off, and a member that is dead may not count as silent yet.
   const auto ready = [this](NodeId node) { return caught_up(node); };
-  if (wanted_ != seats.current && std::cmp_greater_equal(std::ranges::count_if(wanted_, ready), quorum) &&
+  if (wanted_ != seats.current &&
+      std::cmp_greater_equal(std::ranges::count_if(wanted_, ready), quorum_among(wanted_)) &&
       std::ranges::all_of(wanted_, [&](NodeId node) { return seats.contains(node) || ready(node); }))
     return write_next({seats.current, wanted_}, {});
   if (!operation_) return;
@@ -213,7 +214,7 @@ void Leader::tick(const Membership& members, Millis replace_after, Calls& calls,
   wanted_ = choose_seats(seats.changing() ? seats.next : seats.current, members, nodes, replace_after);
   const bool was_full = full_strength_;
   full_strength_ = acknowledged_.seats == Seats{wanted_} &&
-                   wanted_.size() >= std::min(most_seats, active_nodes(members).size()) &&
+                   wanted_.size() >= std::min(most_seats(members), active_nodes(members).size()) &&
                    std::ranges::all_of(wanted_, [this](NodeId node) { return caught_up(node); });
   if (full_strength_ != was_full) hasten_beats();
 

@@ -187,7 +187,7 @@ void Recovery::adopt(Calls& calls) {
     return promises_.contains(node) && promises_.at(node).state.head.incarnation() == adopted_.incarnation;
   };
   adopted_.whole = best.state.head.exists() && best.state.head.seats.each_set([&](const Nodes& seats) {
-    return std::ranges::count_if(seats, has_records) + quorum > seats.size();
+    return std::ranges::count_if(seats, has_records) + quorum_among(seats) > seats.size();
   });
   adopted_.whole &= doubt_of(best.state.head, promises_) == Doubt::none;
   stage_ = Stage::reading;

@@ -13,24 +13,26 @@ void fill(Nodes& seats, std::size_t size, const std::vector<NodeId>& from) {
   }
 }
 
-/// Takes each seat from a domain that has the fewest so far, then from such a fifth of the nodes, and
-/// otherwise in the order given. Where racks are not named, nodes with near numbers are likely to share one.
+/// Takes each seat from a domain that has the fewest so far, then from such a fifth or seventh of the nodes,
+/// and otherwise in the order given. Where racks are not named, nodes with near numbers are likely to share
+/// one.
 Nodes spread(std::vector<NodeId> candidates, const Membership& members) {
+  const std::size_t most = most_seats(members);
   const Domains domains = domains_of(members);
   const std::vector<NodeId> active = active_nodes(members);
-  const auto fifth_of = [&](NodeId node) -> std::size_t {
-    if (domains.kind == DomainKind::rack || active.size() < 2 * most_seats) return 0;
-    return (std::ranges::lower_bound(active, node) - active.begin()) * most_seats / active.size();
+  const auto part_of = [&](NodeId node) -> std::size_t {
+    if (domains.kind == DomainKind::rack || active.size() < 2 * most) return 0;
+    return (std::ranges::lower_bound(active, node) - active.begin()) * most / active.size();
   };
   Nodes seats;
-  std::map<std::size_t, std::size_t> in_fifth;
+  std::map<std::size_t, std::size_t> in_part;
   std::map<std::uint32_t, std::size_t> taken;
-  while (seats.size() < most_seats && !candidates.empty()) {
+  while (seats.size() < most && !candidates.empty()) {
     const auto best = std::ranges::min_element(candidates, {}, [&](NodeId node) {
-      return std::pair(taken[domains.of(node)], in_fifth[fifth_of(node)]);
+      return std::pair(taken[domains.of(node)], in_part[part_of(node)]);
     });
     ++taken[domains.of(*best)];
-    ++in_fifth[fifth_of(*best)];
+    ++in_part[part_of(*best)];
     seats.insert(*best);
     candidates.erase(best);
   }
@@ -58,9 +60,10 @@ Nodes choose_seats(const Nodes& current, const Membership& members, const Availa
       candidates.push_back(node);
   }
   Nodes seats = spread(std::move(candidates), members);
-  if (one_down) fill(seats, most_seats, down);
+  const std::size_t most = most_seats(members);
+  if (one_down) fill(seats, most, down);
   // A leaving member stays while fewer than four others run.
-  fill(seats, one_down ? most_seats : fewest_seats, leaving);
+  fill(seats, one_down ? most : fewest_seats, leaving);
   fill(seats, fewest_seats, down);
   return seats;
 }
@@ -71,7 +74,7 @@ Nodes founding_seats(const Membership& members, const Nodes& answering) {
     return std::tuple(!answering.contains(node), !members[node].active(), node);
   });
   Nodes seats;
-  fill(seats, std::clamp(answering.size(), fewest_seats, most_seats), nodes);
+  fill(seats, std::clamp(answering.size(), fewest_seats, first_seats), nodes);
   return seats;
 }
 

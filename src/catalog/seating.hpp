@@ -14,8 +14,10 @@ struct Availability {
   std::map<NodeId, Millis> silent;  ///< Those that count as down, and for how long.
 };
 
-/// Five seats, or else four, spread over the failure domains. One member that is down keeps its seat for
-/// `replace_after`; two do not. Members stay where the choice is free.
+inline std::size_t most_seats(const Membership& members) { return protection_of(members).catalog_seats(); }
+
+/// So many seats, or else as few as four, spread over the failure domains. One member that is down keeps its
+/// seat for `replace_after`; two do not. Members stay where the choice is free.
 Nodes choose_seats(const Nodes& current, const Membership& members, const Availability& nodes,
                    Millis replace_after);
 

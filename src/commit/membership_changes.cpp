@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/units.hpp"
-#include "catalog/head.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/room/archive_loss.hpp"
 #include "commit/room/room.hpp"
@@ -36,18 +35,19 @@ std::size_t lasting_nodes(const Membership& members) {
 
 // Losing a node that is down already costs no room, so only the count can speak against it.
 void check_leaving(const CoordinatorState& state, OpenVersions& versions, const Membership& after) {
-  if (lasting_nodes(after) < limits::min_nodes) {
-    fail(Errc::refused, "a cluster needs {} nodes, and only {} would be left; add one first",
-         limits::min_nodes, lasting_nodes(after));
+  const Protection protection = state.roster.map().protection();
+  if (lasting_nodes(after) < protection.fewest_nodes()) {
+    fail(Errc::refused, "{} needs {} nodes, and only {} would be left; add one first",
+         name_cluster_with(protection), protection.fewest_nodes(), lasting_nodes(after));
   }
   const std::vector<NodeId> now = state.roster.taking_nodes();
   std::vector<NodeId> left = now;
   std::erase_if(left, [&](NodeId node) { return !after[node].active(); });
   if (left == now) return;
-  if (left.size() < limits::min_nodes) {
+  if (left.size() < protection.fewest_domains()) {
     fail(Errc::refused,
          "only {} of the other nodes are up, and a cluster needs {}; bring the rest back first", left.size(),
-         limits::min_nodes);
+         protection.fewest_domains());
   }
   std::uint64_t held = 0;
   for (const auto& [txn, version] : versions.all()) held += version.ranks.room();
@@ -129,9 +129,12 @@ void relist(CoordinatorState& state, const query::Relist& found) {
 
 void MembershipChanges::advance() {
   note_older_archive(state_.ledger, drain_);
+  // At once when a node returns, so that a new parity applies to the very next version.
+  const bool upheaval =
+      std::exchange(noted_at_upheaval_, state_.roster.upheavals()) != state_.roster.upheavals();
+  if (upheaval || state_.now >= next_round_) note_places();
   if (state_.now < next_round_) return;
   next_round_ = state_.now + round_period;
-  note_places();
   begin_replacements();
   const std::vector<NodeId> active = active_nodes(state_.ledger.members());
   if (!active_ || !std::ranges::includes(active, *active_)) await_open_versions();
@@ -152,11 +155,12 @@ void MembershipChanges::note_places() {
   std::optional<Membership> members;
   for (const NodeId node : state_.roster.up_nodes()) {
     const NodeFacts& facts = state_.roster.facts(node);
-    const NodeRecord& record = state_.ledger.members()[node];
-    if (facts.host.empty() || (facts.host == record.host && facts.rack == record.rack)) continue;
+    NodeRecord record = state_.ledger.members()[node];
+    if (!facts.host.empty()) std::tie(record.host, record.rack) = std::tie(facts.host, facts.rack);
+    record.protection = facts.protection.value_or(record.protection);
+    if (record == state_.ledger.members()[node]) continue;
     if (!members) members = state_.ledger.members();
-    (*members)[node].host = facts.host;
-    (*members)[node].rack = facts.rack;
+    (*members)[node] = std::move(record);
   }
   if (members) save(state_, *members);
 }
@@ -212,8 +216,8 @@ std::string MembershipChanges::obstacle(NodeId leaving) const {
   if (leaving == state_.settings.self) return "another node to become the coordinator";
   const NodeFacts& own = state_.roster.facts(state_.settings.self);
   const std::vector<NodeId>& seats = own.catalog_seats;
-  const std::size_t wanted =
-      std::clamp<std::size_t>(state_.roster.taking_nodes().size(), limits::min_nodes, catalog::most_seats);
+  const std::size_t wanted = std::clamp<std::size_t>(state_.roster.taking_nodes().size(), limits::min_nodes,
+                                                     state_.roster.map().protection().catalog_seats());
   if (seats.size() < wanted || std::ranges::count(seats, leaving) > 0)
     return "the catalog to reach its strength on other nodes";
   for (const auto& [txn, version] : versions_.all()) {

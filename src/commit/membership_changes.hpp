@@ -51,6 +51,7 @@ class MembershipChanges {
   std::map<NodeId, std::string> replacing_;  ///< What each replacement that has not begun waits for.
   std::set<NodeId> told_none_;               ///< The nodes that last heard of no bequest.
   std::uint64_t told_at_upheaval_ = 0;
+  std::uint64_t noted_at_upheaval_ = 0;
   Millis next_round_{0};
   /// What the last regrouping that changed nothing saw: upheavals, long-dead nodes, whether all had
   /// moved, the writable nodes, their room, and the missed nodes.

@@ -115,10 +115,16 @@ Buffer rebuild(const Placement& placement, const std::vector<Buffer>& shards, st
 
 std::vector<Buffer> correct(const SegmentRef& segment, const std::vector<Buffer>& shards) {
   const Buffer bytes = Buffer::allocate(segment.length + cut_padding_bytes);
-  // The last shard is left out first, which reads the data shards if all are there.
-  for (std::size_t left_out = shards.size(); left_out-- > 0;) {
+  // Each choice leaves out two shards with three parity shards, or else one, given twice. The last shard goes
+  // first, which reads the data shards if all are there.
+  std::vector<std::pair<std::size_t, std::size_t>> choices;
+  for (std::size_t one = shards.size(); one-- > 0;) choices.emplace_back(one, one);
+  for (std::size_t one = shards.size(); segment.placement.protection().margin() > 1 && one-- > 0;) {
+    for (std::size_t other = 0; other < one; ++other) choices.emplace_back(one, other);
+  }
+  for (const auto& [one, other] : choices) {
     std::vector<Buffer> others = shards;
-    others[left_out] = {};
+    others[one] = others[other] = {};
     const auto checked = attempt([&] {
       for (std::uint32_t index = 0; index < segment.placement.data_shards(); ++index) {
         const Buffer shard = rebuild(segment.placement, others, index);

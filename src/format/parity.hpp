@@ -29,7 +29,7 @@ Buffer rebuild(const Placement& placement, const std::vector<Buffer>& shards, st
 
 /// `shards` has all of the stripe's shards, with empty ones for those that are missing. Returns all as they
 /// should be, from some k whose frames pass their checksums. That works if the data shards are right, or if
-/// at most one shard is wrong and one is to spare. Otherwise it returns none.
+/// fewer shards are wrong than there are parity shards, and as many are to spare. Otherwise it returns none.
 std::vector<Buffer> correct(const SegmentRef& segment, const std::vector<Buffer>& shards);
 
 }  // namespace cairn::format

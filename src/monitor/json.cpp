@@ -187,6 +187,7 @@ Json json_of(const ClusterStatus& status) {
           {"buffer_healthy", status.buffer_healthy},
           {"coordinator", or_null(status.coordinator)},
           {"problems", status.problems},
+          {"parity", status.parity},
           {"survives", status.survives.empty() ? Json() : Json(status.survives)},
           {"changes", status.changes},
           {"now", moment(activity.now)},

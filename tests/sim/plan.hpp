@@ -38,7 +38,17 @@ struct Plan {
         flaws(random.one_of({0, 2, 10})) {}
 
   NodeRecord record_of(NodeId node) const {
-    return {{std::to_string(node), 1}, {}, {}, std::to_string(node), std::to_string(node % racks)};
+    return {.address = {std::to_string(node), 1},
+            .host = std::to_string(node),
+            .rack = std::to_string(node % racks),
+            .protection = protection_at(0ms)};
+  }
+  /// Half of the clusters that are large enough have three parity shards, some only for a part of the storm.
+  Protection protection_at(Millis time) const {
+    const Protection most{Protection::most_parity};
+    if (founders < most.fewest_nodes() || storm.count() % 2 == 0) return {};
+    const bool turns = !changes && storm.count() % 5 < 2;
+    return turns && (time < storm / 2) == (storm.count() % 5 == 0) ? Protection{} : most;
   }
 
   bool is_large() const { return founders == 64; }

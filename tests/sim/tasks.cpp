@@ -283,7 +283,7 @@ class Work : public std::enable_shared_from_this<Work> {
         if (answers(holder) && world_.tiers.holds(holder, {number, slot}) && nodes.insert(holder).second)
           holding.holders.push_back({slot, holder, world_.node(holder).boot()});
       }
-      if (nodes.size() > segment.ref.placement.data_shards()) {
+      if (commit::has_margin(holding)) {
         result_->holdings.push_back(holding);
       } else if (!archive_answers()) {
         return failed(Errc::unavailable, "the archive does not answer");

@@ -13,8 +13,9 @@ std::vector<std::uint8_t> Segment::slots() const {
 }
 
 std::span<const NodeId> Segment::holders(const std::vector<commit::Group>& groups, std::uint8_t slot) const {
-  if (ref.placement.group >= groups.size() || slot >= groups[ref.placement.group].size()) return {};
-  return groups[ref.placement.group][slot];
+  const std::uint16_t group = ref.placement.group_number();
+  if (group >= groups.size() || slot >= groups[group].size()) return {};
+  return groups[group][slot];
 }
 
 Tiers::Tiers(World& world) : disks(world.plan.nodes), world_(world) {}
@@ -26,8 +27,12 @@ std::optional<SegmentNumber> Tiers::place(const commit::ClusterMap& map, TxnId t
   const commit::StripeChoice choice(map, map.groups[group], [](NodeId) { return true; });
   if (choice.width() == 0) return std::nullopt;
   const std::uint32_t wanted =
-      length < world_.plan.segment_bytes / 2 ? random.between(3U, 4U) : widest_stripe;
-  const format::Placement placement{group, choice.draw(std::min(wanted, choice.width()), random.next())};
+      length < world_.plan.segment_bytes / 2
+          ? random.between(map.protection().narrowest(), map.protection().narrowest() + 1)
+          : widest_stripe;
+  const auto placement = format::Placement::of(
+      group, choice.draw(std::min(wanted, choice.width()), random.next()), map.protection());
+  if (map.protection() != Protection{}) ++world_.counts["stripes with three parity shards"];
   if (placement.shards() < std::min(wanted, choice.width())) ++world_.counts["stripes narrowed by reliefs"];
   const auto number = static_cast<SegmentNumber>(segments_.size());
   segments_.push_back({{{{.txn = txn, .number = number}}, length, placement}});
@@ -48,7 +53,7 @@ bool Tiers::outweighs_copies(const Index& index) const {
   }
   std::uint64_t stored = 0;
   for (const SegmentNumber number : index.segments) stored += segments_[number].ref.length;
-  return placed > 3 * stored;
+  return placed > segments_[index.segments.back()].ref.placement.protection().narrowest() * stored;
 }
 
 format::FrameRef Tiers::add_index(Index index) {

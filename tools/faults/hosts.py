@@ -96,8 +96,8 @@ class HostedCluster(Cluster):
         configure([*self.on_host(node), "ip", "-batch", "-"],
                   f"link set lo up\nlink set eth0 up\naddress add {address_of(node)}/24 dev eth0\n")
 
-    def create(self, node_capacity: int, replace_after_s: int, in_racks: bool) -> None:
-        """If `in_racks`, each two nodes share a rack, and each has two disks."""
+    def create(self, node_capacity: int, replace_after_s: int, in_racks: bool, *flags: object) -> None:
+        """If `in_racks`, each two nodes share a rack, and each has two disks. `cairn init` gets the flags."""
         self.bucket.mkdir(parents=True)
         (self.dir / "logs").mkdir()
         self.start_process("archive", [BIN / "cairn-object-service", "--folder", self.dir / "archive",
@@ -108,7 +108,7 @@ class HostedCluster(Cluster):
                  "--folder", self.dir, "--capacity", node_capacity * len(self.members),
                  "--archive", "s3://cairn", "--archive-endpoint", f"http://{HUB}:{ARCHIVE_PORT}",
                  "--archive-region", "us-east-1", "--archive-tls", "off",
-                 "--replace-after", f"{replace_after_s}s")
+                 "--replace-after", f"{replace_after_s}s", *flags)
         if in_racks:
             self.racks = {node: f"r{node // 2}" for node in self.members}
             config = self.dir / "cluster.toml"

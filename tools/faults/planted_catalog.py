@@ -162,7 +162,7 @@ RULES = RECOVERY_RULES | {
     "candidates-back-off": Rule([(PROPOSER, " && now_ >= rests_until_", "")]),
     "rejoin-only-for-a-node-that-joins": Rule([(PROPOSER, "std::ranges::none_of(election_->answers(), joins)",
                                                 "(joins(std::pair(0, Reply{})) && false)")]),
-    "change-only-to-a-live-quorum": Rule([(LEADER, "(wanted_, ready), quorum)", "(wanted_, ready), 1)")],
+    "change-only-to-a-live-quorum": Rule([(LEADER, "quorum_among(wanted_)", "1")],
                                          "ANewCoordinatorKeepsALeavingMemberThatItNeeds"),
     "a-loss-takes-two-polls": Rule([("catalog/diagnosis.cpp", "last.missing != latest.stamp", "false")],
                                    "APollFromBeforeTheFoundingIsNoSignOfALoss"),

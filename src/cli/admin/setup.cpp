@@ -20,6 +20,7 @@ std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own) {
               {"--archive-region NAME", "For s3://, the region [$AWS_REGION]"},
               {"--tls WHEN", "on: between hosts; always; or off, for a trusted network [on]"},
               {"--archive-tls WHEN", "off allows an http:// endpoint on another host [as --tls]"},
+              {"--parity N", "How many nodes a version can lose: 2, or from 7 nodes on 3 [2]"},
               {"--lease TIME", "How long a writer may be silent [10s]"},
               {"--replace-after TIME", "How long a node may be dead before it is replaced [30s]"}});
   return own;
@@ -30,7 +31,7 @@ ClusterConfig new_cluster(const Arguments& arguments) {
   config.lease = arguments.duration("--lease", shortest_lease).value_or(config.lease);
   config.replace_after =
       arguments.duration("--replace-after", shortest_silence).value_or(config.replace_after);
-
+  config.protection = protection_with(arguments.number("--parity").value_or(config.protection.parity));
   config.tls = parse_tls(arguments.text("--tls").value_or("on"));
 
   ArchiveConfig& archive = config.archive;
@@ -51,10 +52,8 @@ ClusterConfig new_cluster(const Arguments& arguments) {
   return config;
 }
 
-std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes) {
-  if (nodes < limits::min_nodes || nodes > limits::nodes) {
-    fail(Errc::invalid, "a cluster has {} to {} nodes, not {}", limits::min_nodes, limits::nodes, nodes);
-  }
+std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes, Protection protection) {
+  check_node_count(nodes, protection);
   if (total_bytes / nodes < limits::min_node_capacity_bytes) {
     fail(Errc::invalid, "--capacity must be at least {} for {} nodes",
          format_size(nodes * limits::min_node_capacity_bytes), nodes);

@@ -14,7 +14,7 @@ std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own);
 ClusterConfig new_cluster(const Arguments& arguments);
 
 /// Each node's part of the whole buffer. Throws Invalid if the count or that part is outside the limits.
-std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes);
+std::uint64_t node_capacity(std::uint64_t total_bytes, std::uint64_t nodes, Protection protection);
 /// Sets what --folder and --disk say, if they are given. A new folder alone leaves it no other disks.
 void set_folders(const Arguments& arguments, NodeId number, NodeConfig& node);
 

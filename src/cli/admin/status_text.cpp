@@ -76,6 +76,13 @@ std::string exposure_text(const Exposure& exposure) {
   return fmt::format("{} survives only {}", name, count(*exposure.spare_nodes, "more node failure"));
 }
 
+std::string survival_text(const ClusterStatus& status) {
+  if (status.survives.empty()) return "NOT assured until the problems above are mended";
+  const std::string always = "the loss of any one " + printable(status.survives);
+  if (status.parity <= Protection::least_parity) return always;
+  return fmt::format("{}; versions with parity {}, of any {} nodes", always, status.parity, status.parity);
+}
+
 void print_activity(const ClusterStatus& status) {
   const Activity& activity = status.activity;
   const RoomStatus& room = activity.room;
@@ -83,8 +90,7 @@ void print_activity(const ClusterStatus& status) {
              format_size(room.unpersisted_bytes), format_size(room.open_bytes), format_size(room.free_bytes),
              format_size(room.limit_bytes));
   print_line("Drain:     {}", drain_text(status));
-  print_line("Survives:  {}", status.survives.empty() ? "NOT assured until the problems above are mended"
-                                                      : "the loss of any one " + printable(status.survives));
+  print_line("Survives:  {}", survival_text(status));
   print_some("Change:", status.changes, printable);
   print_some("Reduced:", activity.exposed, exposure_text, activity.exposed.size() == Activity::most_exposed);
   print_some("Writing:", activity.open, open_text);

@@ -76,8 +76,8 @@ JobBuffer::JobBuffer(Request request, const Signals& signals)
   if (invitation.interface.empty() && request_.allocation.is_private()) invitation.interface = "lo";
   if (request_.fresh.archive.url.starts_with("s3://")) invitation.variables = archive_variables();
   crew_.emplace(request_.allocation, shared_.path, invitation);
-  const Layout layout =
-      lay_out(crew_->gather(request_.terms.timeout, [&] { check_stop(signals_.stop()); }), request_.wishes);
+  const Layout layout = lay_out(crew_->gather(request_.terms.timeout, [&] { check_stop(signals_.stop()); }),
+                                request_.wishes, request_.fresh.protection);
   for (const auto& [why, hosts] : layout.unusable)
     tell(fmt::format("no node runs on {}: {}", name_hosts(hosts), why));
 
@@ -120,7 +120,7 @@ void JobBuffer::await_service() {
     if (signals_.interrupts() > 1) check_stop(signals_.stop());
     // The catalog is founded on the first five.
     if (const Crew::Roll roll = crew_->roll();
-        !roll.ended.empty() && roll.ended.begin()->first < catalog::most_seats)
+        !roll.ended.empty() && roll.ended.begin()->first < catalog::first_seats)
       fail(Errc::io, "node {} does not start: {}", roll.ended.begin()->first, roll.ended.begin()->second);
     auto answer = attempt([&] { return session_->ask(query::Health{}, {0ms}).health; });
     if (!answer.ok()) trouble = answer.failure();
@@ -187,7 +187,8 @@ void JobBuffer::await_archive(const std::function<bool()>& is_late) {
     const Crew::Roll roll = call_roll();
     auto health = attempt([&] { return session_->ask(query::Health{}, {0ms}).health; });
     commentary.note(health.ok() ? health.value().problems : std::vector{health.failure().message});
-    const bool broken = answer.ok() ? !answer.value().stuck.empty() : roll.gone.size() > 1;
+    const bool broken = answer.ok() ? !answer.value().stuck.empty()
+                                    : std::cmp_greater(roll.gone.size(), request_.fresh.protection.margin());
     const bool advances = health.ok() && health.value().activity.drain.left_bytes < backlog;
     if (!broken || advances || !claim_.archive_answers()) hopeful = Clock::now();
     if (health.ok()) backlog = std::min(backlog, health.value().activity.drain.left_bytes);

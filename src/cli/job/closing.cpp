@@ -52,7 +52,7 @@ void close_in_place_of_job(const std::filesystem::path& shared, const std::set<N
     std::this_thread::sleep_for(linger);
     // The coordinator's agent may not know that it is, so the catalog's other first members stand in.
     writer = *own.begin();
-    if (writer >= catalog::most_seats || is_handed_over()) return;
+    if (writer >= catalog::first_seats || is_handed_over()) return;
   }
   leave_handover(session, writer, linger);
   std::error_code ignored;

@@ -19,7 +19,7 @@ std::size_t nodes_on_each(std::size_t hosts) { return (limits::min_nodes + hosts
 
 }  // namespace
 
-Layout lay_out(const std::vector<Offer>& offers, const Wishes& wishes) {
+Layout lay_out(const std::vector<Offer>& offers, const Wishes& wishes, Protection protection) {
   Layout layout{.nodes_of_hosts{offers.size()}};
   std::vector<std::size_t> usable;
   for (std::size_t host = 0; host < offers.size(); ++host) {
@@ -34,6 +34,11 @@ Layout lay_out(const std::vector<Offer>& offers, const Wishes& wishes) {
 
   layout.hosts =
       std::min<std::size_t>({usable.size(), limits::nodes, wishes.buffer_hosts.value_or(limits::nodes)});
+  // More nodes on each would only look like the protection that was asked for.
+  if (protection != Protection{} && layout.hosts < protection.fewest_nodes()) {
+    fail(Errc::invalid, "--parity {} needs nodes on {} hosts, and this job has them on {}", protection.parity,
+         protection.fewest_nodes(), layout.hosts);
+  }
   const std::size_t each = nodes_on_each(layout.hosts);
   layout.node_memory_bytes = ClusterConfig().node_memory_bytes / each;
   for (std::size_t turn = 0; turn < layout.hosts; ++turn) {

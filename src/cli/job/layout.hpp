@@ -18,7 +18,7 @@ struct Layout {
   std::map<std::string, std::vector<std::string>> unusable;  ///< Hosts, by the reason.
 };
 
-/// Throws Invalid if no host can run a node.
-Layout lay_out(const std::vector<Offer>& offers, const Wishes& wishes);
+/// Throws Invalid if no host can run a node, or too few for more than the default protection.
+Layout lay_out(const std::vector<Offer>& offers, const Wishes& wishes, Protection protection = {});
 
 }  // namespace cairn::cli::job

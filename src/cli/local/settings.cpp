@@ -8,13 +8,13 @@
 namespace cairn::cli::local {
 namespace {
 
-constexpr std::uint64_t default_nodes = 6;
+constexpr std::uint32_t default_nodes = 6;
 constexpr std::uint64_t default_capacity_bytes = 4 * GiB;
 constexpr const char* loopback = "127.0.0.1";
 
 /// Nodes that stay keep their ports. Folders are relative, so that the cluster's folder can move.
 void set_nodes(ClusterConfig& config, std::uint64_t count, std::uint64_t total_bytes, Ports& ports) {
-  const std::uint64_t capacity = node_capacity(total_bytes, count);
+  const std::uint64_t capacity = node_capacity(total_bytes, count, config.protection);
   config.nodes.resize(std::min(count, config.nodes.size()));
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
     NodeConfig& kept = config.nodes[node];
@@ -52,6 +52,12 @@ void refuse_fixed_changes(const Folder& folder, const Settings& settings, const 
   const ClusterConfig& config = settings.config;
   keep("--lease", text(request.lease), text(config.lease));
   keep("--replace-after", text(request.replace_after), text(config.replace_after));
+  if (request.protection.value_or(config.protection) != config.protection) {
+    fail(Errc::refused,
+         "the cluster in {} has parity {}; to change that, edit its cluster.toml between cairn down and "
+         "cairn up",
+         folder.path().string(), config.protection.parity);
+  }
   keep("--tls", request.tls, std::string(name_of(config.tls)));
   keep("--archive", request.fresh.archive.url, config.archive.url);
   keep("--archive-endpoint", request.fresh.archive.endpoint, config.archive.endpoint);
@@ -92,6 +98,7 @@ void resize(const Folder& folder, ClusterConfig& config, const Request& request,
   std::uint64_t current_bytes = 0;
   for (const NodeId node : nodes) current_bytes += config.nodes[node].capacity_bytes;
   const std::uint64_t count = request.nodes.value_or(nodes.size());
+  check_node_count(count, config.protection);
   const std::uint64_t total_bytes = request.capacity_bytes.value_or(current_bytes);
   const std::uint64_t each = current_bytes / nodes.size();
   const bool same_size = total_bytes / count == each;
@@ -103,7 +110,7 @@ void resize(const Folder& folder, ClusterConfig& config, const Request& request,
          "--capacity out",
          folder.path().string(), format_size(each));
   }
-  node_capacity(total_bytes, count);
+  node_capacity(total_bytes, count, config.protection);
   std::erase_if(config.nodes, std::mem_fn(&NodeConfig::retired));
   stop(folder.recorded_nodes(), 0ms);
   set_nodes(config, count, total_bytes, ports);
@@ -120,8 +127,10 @@ Request::Request(const Arguments& arguments)
       archive_latency(arguments.duration("--archive-latency")),
       lease(arguments.duration("--lease")),
       replace_after(arguments.duration("--replace-after")),
+      protection(arguments.has("--parity") ? std::optional(fresh.protection) : std::nullopt),
       tls(arguments.text("--tls").value_or("")) {
-  node_capacity(capacity_bytes.value_or(default_capacity_bytes), nodes.value_or(limits::min_nodes));
+  node_capacity(capacity_bytes.value_or(default_capacity_bytes),
+                nodes.value_or(fresh.protection.fewest_nodes()), fresh.protection);
   if (archive_bytes_per_s == 0U) fail(Errc::invalid, "--archive-rate must be above zero");
   if (!fresh.archive.url.empty() && (archive_bytes_per_s || archive_latency)) {
     fail(Errc::invalid,
@@ -139,7 +148,8 @@ NodeConfig new_node(NodeId number, std::uint64_t capacity_bytes, Ports& ports) {
 
 Settings new_settings(const Request& request, Ports& ports) {
   Settings settings{request.fresh};
-  set_nodes(settings.config, request.nodes.value_or(default_nodes),
+  set_nodes(settings.config,
+            request.nodes.value_or(std::max(default_nodes, request.fresh.protection.fewest_nodes() + 1)),
             request.capacity_bytes.value_or(default_capacity_bytes), ports);
   if (!settings.config.archive.url.empty()) return settings;
   settings.config.archive = {.url = fmt::format("s3://{}", bucket),

@@ -34,6 +34,7 @@ struct Request {
   std::optional<Millis> archive_latency;
   std::optional<Millis> lease;
   std::optional<Millis> replace_after;
+  std::optional<Protection> protection;
   std::string tls;
 };
 

@@ -10,12 +10,13 @@ namespace {
 
 // The catalog learns of a node's new rack after the map does, so its own word is not enough.
 bool seats_are_spread(const std::vector<NodeStatus>& nodes, const Domains& domains) {
-  std::vector<NodeId> seats;
+  catalog::Nodes seats;
   for (const NodeStatus& node : nodes) {
-    if (node.catalog_member) seats.push_back(node.node);
+    if (node.catalog_member) seats.insert(node.node);
   }
-  return std::ranges::all_of(domains.sizes(seats),
-                             [&](std::uint32_t lost) { return seats.size() - lost >= catalog::quorum; });
+  return std::ranges::all_of(domains.sizes({seats.begin(), seats.end()}), [&](std::uint32_t lost) {
+    return seats.size() - lost >= catalog::quorum_among(seats);
+  });
 }
 
 void add_health(Session& session, const StatusOptions& options, CredentialId caller, bool full_strength,
@@ -35,6 +36,7 @@ void add_health(Session& session, const StatusOptions& options, CredentialId cal
   status.versions_awaiting_repair = health.versions_awaiting_repair;
   const auto map = session.links.map();
   status.coordinator = map->coordinator;
+  status.parity = map->protection().parity;
   const auto in_service = [&](const NodeStatus& node) { return node.serving && map->up(node.node); };
   if (full_strength && std::ranges::all_of(status.nodes, in_service)) {
     if (!seats_are_spread(status.nodes, map->domains)) {

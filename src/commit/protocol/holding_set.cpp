@@ -4,6 +4,45 @@
 
 namespace cairn::commit {
 
+int spare_nodes(const Holding& holding, std::uint16_t live) {
+  // The slots of each node that has several, and so takes several shards with it.
+  std::vector<std::uint16_t> shared;
+  std::uint16_t seen = 0;
+  for (auto one = holding.holders.begin(); one != holding.holders.end(); ++one) {
+    std::uint16_t slots = 0;
+    for (auto other = one; other != holding.holders.end(); ++other) {
+      if (other->node == one->node) slots |= 1U << other->slot;
+    }
+    if (std::popcount(slots) > 1 && (slots & seen) == 0) shared.push_back(slots);
+    seen |= slots;
+  }
+  const int parity = static_cast<int>(holding.placement.protection().parity);
+  const auto spare_of = [&](std::uint16_t stripe) {
+    const auto shards_in = [&](std::uint32_t slots) { return std::popcount(slots & stripe & live); };
+    int left = parity - std::popcount(static_cast<std::uint16_t>(stripe & ~live));
+    if (left <= 0) return left;
+    std::ranges::sort(shared, std::greater(), shards_in);
+    int nodes = 0;
+    for (const std::uint16_t slots : shared) {
+      if (shards_in(slots) <= 1) break;
+      if (shards_in(slots) > left) return nodes;
+      left -= shards_in(slots);
+      ++nodes;
+    }
+    return nodes + left;
+  };
+  if (holding.stripes.empty()) return spare_of(holding.placement.slots);
+  int least = parity;
+  for (const std::uint16_t stripe : holding.stripes) least = std::min(least, spare_of(stripe));
+  return least;
+}
+
+int spare_nodes(const Holding& holding) {
+  std::uint16_t held = 0;
+  for (const Holder& holder : holding.holders) held |= 1U << holder.slot;
+  return spare_nodes(holding, held);
+}
+
 bool HoldingSet::Joined::agrees_with(const Joined& other) const {
   for (std::size_t slot = 0; slot < widest_stripe; ++slot) {
     if (((slots & other.slots) >> slot & 1) != 0 && holders[slot] != other.holders[slot]) return false;

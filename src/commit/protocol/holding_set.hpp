@@ -7,6 +7,15 @@
 
 namespace cairn::commit {
 
+/// How many more nodes its worst-off segment could lose, if only the `live` slots have their shards. That is
+/// the parity when it is whole on distinct nodes, and negative when it cannot be read.
+int spare_nodes(const Holding& holding, std::uint16_t live);
+/// With all of its holders.
+int spare_nodes(const Holding& holding);
+inline bool has_margin(const Holding& holding) {
+  return spare_nodes(holding) >= holding.placement.protection().margin();
+}
+
 /// Joins the holdings of a group that agree on every slot that they share. Nothing is lost by that: each
 /// segment's holders still follow from its slots.
 class HoldingSet {

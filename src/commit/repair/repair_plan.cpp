@@ -154,6 +154,7 @@ void RepairPlan::advance(OpenVersions& versions) {
   const auto settled = [this](const auto& entry) { return !needs_parity(entry.first); };
   std::erase_if(running_, settled);
   std::erase_if(due_, settled);
+  std::erase_if(weakest_, settled);
   std::erase_if(crowded_, [this](TxnId txn) { return !needs_parity(txn); });
 
   for (const auto& [txn, version] : versions.all()) {
@@ -182,8 +183,10 @@ void RepairPlan::advance(OpenVersions& versions) {
       ++entry;
       continue;
     }
-    int least = done ? static_cast<int>(state_.roster.map().protection().parity) : 0;
     const std::vector<Holding> holdings = spread.holdings();
+    int least = done ? static_cast<int>(Protection::most_parity) : 0;
+    if (holdings.empty()) least = std::min(least, static_cast<int>(state_.roster.map().protection().parity));
+    if (done) weakest_[txn] = weakest(holdings);
     for (const Holding& holding : holdings) least = std::min(least, spare_shards(state_.roster, holding));
     const bool whole =
         done && std::ranges::all_of(holdings, std::bind_front(is_whole, std::cref(state_.roster)));
@@ -248,6 +251,8 @@ void RepairPlan::describe(Health& health) const {
   const ClusterMap& map = state_.roster.map();
   const std::uint32_t parity = map.protection().parity;
   const auto down = std::min<std::uint32_t>(map.domains.sizes(map.down_nodes()).size(), parity);
+  health.spare_nodes = parity;
+  for (const auto& [txn, own] : weakest_) health.spare_nodes = std::min(health.spare_nodes, own.parity);
   for (const auto& [txn, due] : due_) {
     health.spare_nodes = std::min({health.spare_nodes, due.last_spare, due.surveyed.value_or(parity - down)});
     health.needs_recovery |= due.trouble.code == Errc::lost;

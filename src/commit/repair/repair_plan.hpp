@@ -73,6 +73,7 @@ class RepairPlan {
   std::vector<TxnId> told_kept_;
   std::map<TxnId, std::set<TxnId>> lenders_;  ///< For heirs of kept versions that are lost, those versions.
   std::set<TxnId> crowded_;                   ///< As last surveyed.
+  std::map<TxnId, Protection> weakest_;       ///< The same. Every change of the setting brings a survey.
 };
 
 }  // namespace cairn::commit

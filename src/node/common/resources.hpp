@@ -56,8 +56,8 @@ struct Resources {
   const MemoryPlan memory{config.node_memory_bytes};
   std::stop_source stopping;
   Watches watches;
-  std::atomic<bool> misses_disk = false;          ///< A shard that it lacks may only be out of reach.
-  AddressBook book{membership_of(config.nodes)};  ///< For the catalog. It learns only what is on this disk.
+  std::atomic<bool> misses_disk = false;    ///< A shard that it lacks may only be out of reach.
+  AddressBook book{membership_of(config)};  ///< For the catalog. It learns only what is on this disk.
   AnsweredLooks answered_looks;
 
   const std::unique_ptr<archive::Archive> archive;

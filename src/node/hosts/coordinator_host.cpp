@@ -27,7 +27,7 @@ Membership members_for(const std::vector<commit::Group>& groups, const ClusterCo
     fail(Errc::invalid, "the catalog is that of a cluster of {} nodes, not {}; restore the configuration",
          nodes, config.nodes.size());
   }
-  return membership_of(config.nodes);
+  return membership_of(config);
 }
 
 archive::Counter holder_of(const ClusterConfig& config, const catalog::Claim& claim, std::uint64_t founding) {

@@ -50,16 +50,11 @@ bool fits(const Pack& segments, std::uint64_t size) {
 
 format::FrameRef whole(const format::SegmentRef& segment) { return {segment, 0, segment.length}; }
 
-/// Empty unless the segment would survive the loss of any of its holders.
+/// Empty unless the segment has the margin that a commit needs.
 std::optional<commit::Holding> safe_holding(const commit::ClusterMap& map,
                                             const client::Survey::Finding& finding) {
   commit::Holding holding = finding.holding(map);
-  std::ptrdiff_t most_on_one = 0;
-  for (const commit::Holder& holder : holding.holders)
-    most_on_one =
-        std::max(most_on_one, std::ranges::count(holding.holders, holder.node, &commit::Holder::node));
-  if (std::ssize(holding.holders) - most_on_one < holding.placement.data_shards()) return std::nullopt;
-  return holding;
+  return commit::has_margin(holding) ? std::optional(holding) : std::nullopt;
 }
 
 }  // namespace

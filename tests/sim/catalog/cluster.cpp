@@ -65,6 +65,11 @@ void BareCluster::replace_disk(NodeId id, CatalogDisk disk) {
   nodes[id].host.replace_disk(std::move(disk));
 }
 
+void BareCluster::set_protection(Protection protection) {
+  for (NodeRecord& member : members) member.protection = protection;
+  set_tenure(0, members[0].tenure);
+}
+
 void BareCluster::set_tenure(NodeId id, Tenure tenure) {
   members[id].tenure = tenure;
   const auto shared = std::make_shared<const Membership>(members);

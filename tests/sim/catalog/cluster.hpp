@@ -29,6 +29,7 @@ class BareCluster {
   /// Crashes the node too.
   void replace_disk(NodeId id, CatalogDisk disk);
   /// Every node learns of it at once.
+  void set_protection(Protection protection);
   void set_tenure(NodeId id, Tenure tenure);
   /// Begins `cairn recover` on that node.
   void recover(NodeId id, Millis wait = 0ms);

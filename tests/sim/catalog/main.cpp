@@ -25,6 +25,9 @@ class Scenario {
     cluster_.catalog.replace_after = random_.one_of({1s, 3s, 600s});
     cluster_.catalog.tick = random_.one_of({20ms, 50ms, 50ms, 100ms});
     cluster_.catalog.disk_time = random_.one_of({0ms, 2ms, 20ms});
+    if (const Protection most{Protection::most_parity};
+        cluster_.members.size() >= most.fewest_nodes() && random_.percent(60))
+      cluster_.set_protection(most);
     cluster_.on_idle = [this](NodeId id) { work(id); };
   }
 
@@ -216,14 +219,20 @@ class Scenario {
            "P6: a catalog that was replaced serves again");
   }
 
-  // The coordinator dies, and with five seats another member. Three of the four seats that are left suffice.
+  // The coordinator dies, and with five seats another member, or with seven two. Three of the four seats that
+  // are left suffice.
   void lose_two() {
     const NodeId first = cluster_.coordinator().value();
     Nodes seats = cluster_.catalog.oracle.latest().seats.current;
-    const bool five = seats.size() == most_seats;
+    const bool five = seats.size() >= first_seats;
+    const bool seven = seats.size() == Protection{Protection::most_parity}.catalog_seats();
     simulation_.schedule.weather.distance = random_.one_of({0ms, 0ms, 30ms, 100ms});
     cluster_.crash(first);
     seats.erase(first);
+    if (seven) {
+      ++simulation_.counts["three of seven members lost"];
+      cluster_.crash(seats.extract(any_of({seats.begin(), seats.end()})).value());
+    }
     if (five) cluster_.crash(any_of({seats.begin(), seats.end()}));
     if (const NodeId id = any_of({seats.begin(), seats.end()}); five && random_.percent(30))
       cluster_.set_tenure(id, Tenure::leaving);
