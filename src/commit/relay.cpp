@@ -141,6 +141,12 @@ void Relay::keep_copies(const NodeUpdate& ruling) {
     copy.ranks.insert(news.ranks);
     if (news.most_bytes) copy.most_bytes = news.most_bytes;
     if (news.waited) copy.waited = news.waited;
+    if (!news.index.empty()) {
+      copy.index.clear();
+      std::size_t bytes = news.index.size();
+      for (const auto& [other, kept] : copies_) bytes += kept.index.size();
+      if (bytes <= OpenCopy::most_index_bytes) copy.index = news.index;
+    }
     if (news.empty()) copies_.erase(txn);
   }
   for (const NodeInventory& testimony : ruling.committed) copies_.erase(testimony.record.txn);

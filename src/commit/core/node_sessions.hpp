@@ -30,6 +30,7 @@ class NodeSessions {
   }
   /// The worst among the nodes that are in touch. Word of any rank may be that late.
   Millis lag() const { return lag_; }
+  Millis lag(NodeId node) const { return nodes_[node].signs.lag; }
 
   std::uint32_t size() const { return nodes_.size(); }
   bool connected(NodeId node) const { return nodes_[node].connected; }

@@ -32,6 +32,10 @@ void OpenCopies::hear(const Batch& batch) {
     }
     open->second.keepers.insert(batch.node);
     open->second.ranks.expect(copy.ranks);
+    if (OpenVersion& version = open->second; !copy.index.empty() && !version.built && !version.indexed()) {
+      version.built = serial::decode<BuiltIndex>(copy.index);
+      version.copy_built_at = state_.now;
+    }
     if (!copy.waited || copy.waited->term == state_.settings.term) continue;
     Waited& earlier = earlier_[txn];
     const Millis for_absent = std::max(earlier.for_absent, copy.waited->for_absent);
@@ -95,6 +99,12 @@ void OpenCopies::tell() {
     if (version.bytes_known && (afresh || (bytes_due && std::exchange(version.bytes_rose, false))))
       news.most_bytes = version.most_bytes;
     if (waits_due && version.ranks.arrived() > 0) news.waited = waited(version);
+    if (version.built && version.built->result.status.ok() &&
+        (version.copy_built_at ? *version.copy_built_at <= state_.now : afresh)) {
+      version.copy_built_at.reset();
+      news.index = serial::encode(*version.built);
+      if (news.index.size() > OpenCopy::most_index_bytes) news.index.clear();
+    }
     if (news.empty()) continue;
     for (const NodeId node : version.keepers) state_.roster.ruling(node).copies[txn] = news;
   }

@@ -92,6 +92,10 @@ void RankSet::update(const Report& report, NodeId home) {
                   .holdings = given.holdings,
                   .keys = given.keys,
                   .revised = given.revised};
+  // A party has one list of keys, and at most one revision of it.
+  const std::uint64_t digest = mix(mix(static_cast<std::uint64_t>(report.party >> 64) + given.revised) ^
+                                   static_cast<std::uint64_t>(report.party));
+  keys_digest_ += digest - std::exchange(rank.keys_digest, digest);
   if (given.early) return;
   if (!std::exchange(rank.finished, true)) ++finished_;
   if (std::exchange(rank.has_read, false)) --have_read_;

@@ -29,6 +29,7 @@ class RankSet {
     bool finished = false;
     std::optional<NodeId> keys_at;  ///< The home that holds them.
     Receipt receipt;                ///< The last that it has handed in, without its last holdings.
+    std::uint64_t keys_digest = 0;
     bool queued = false;
     bool has_read = false;  ///< And has not finished. See query::HasRead.
   };
@@ -58,6 +59,8 @@ class RankSet {
   /// The home that held the rank's keys is out of touch. Returns whether it had handed them in.
   bool unfinish(std::uint32_t rank);
   bool all_have_keys() const { return with_keys_ == size_; }
+  /// Tells the keys that the ranks have last handed in from any others.
+  std::uint64_t keys_digest() const { return keys_digest_; }
   bool all_finished() const { return finished_ == size_; }
   /// It has no effect on a rank that is absent or has finished.
   void note_read(std::uint32_t rank);
@@ -145,6 +148,7 @@ class RankSet {
   std::uint32_t have_read_ = 0;
   std::uint32_t held_ = 0;
   std::uint32_t queued_ = 0;
+  std::uint64_t keys_digest_ = 0;
   std::uint64_t room_ = 0;
   std::uint64_t shortfall_ = 0;
   std::uint64_t assessed_ = 0;

@@ -20,9 +20,10 @@ struct MergeKeys {
   using Reply = MergedKeys;
   std::vector<commit::PartyId> writers;
   std::uint64_t stride = 0;
-  std::set<commit::PartyId> revised;  ///< See commit::KeySource.
-  std::uint64_t ranges = 0;           ///< About so many will fetch from the list,
-  std::uint64_t page_bytes = 0;       ///< and so much at a time.
+  std::set<commit::PartyId> revised;          ///< See commit::KeySource.
+  std::uint64_t ranges = 0;                   ///< About so many will fetch from the list,
+  std::uint64_t page_bytes = 0;               ///< and so much at a time.
+  std::vector<commit::KeySource> neighbours;  ///< For a hub. Their entries and holdings join its own.
 };
 
 struct KeyPage {

@@ -1,4 +1,5 @@
-// Merges the writers' sorted keys into a version's index: on their homes first, then by key range.
+// Merges the writers' sorted keys into a version's index: on their homes first, among many
+// then on hubs, and last by key range.
 #pragma once
 
 #include "client/segments/memory_pool.hpp"
@@ -43,6 +44,7 @@ class Indexer {
   std::map<std::pair<TxnId, std::uint32_t>, std::weak_ptr<Order>> orders_;  ///< By their pages' nonces.
   // A range waits for pages of keys, which wait for nothing.
   Pool key_pages_{4};
+  Pool gatherings_{4};  ///< They wait for other nodes' `ranges_`.
   Pool ranges_{16};
   Pool ranges_on_base_{16};  ///< They may wait for the archive.
 };

@@ -70,6 +70,7 @@ class KeySpool::List {
   }
 
   std::size_t size() const { return chunks_.size(); }
+  std::uint64_t bytes() const { return kept_bytes_ + file_bytes_; }
   bool has_file() const { return file_bytes_ > 0; }
   void sample(Sampler& sampler) const {
     for (const Chunk& chunk : chunks_) sampler.add(chunk.first_key, chunk.entries);
@@ -252,7 +253,8 @@ KeySpool::Lists KeySpool::lists_of(const protocol::MergeKeys& request) const {
   return lists;
 }
 
-protocol::MergedKeys KeySpool::merge(const protocol::MergeKeys& request, const std::stop_token& stop) {
+protocol::MergedKeys KeySpool::merge(const protocol::MergeKeys& request, const std::stop_token& stop,
+                                     std::vector<std::unique_ptr<format::Cursor>> neighbours) {
   if (request.writers.empty()) fail(Errc::invalid, "there are no writers whose keys could be merged");
   std::unique_lock lock(mutex_);
   Merged merged{request.writers, lists_of(request)};
@@ -262,13 +264,18 @@ protocol::MergedKeys KeySpool::merge(const protocol::MergeKeys& request, const s
   protocol::MergedKeys reply{random_u64()};
   Sampler sampler(request.stride, reply.samples);
   std::uint64_t all_chunks = 0;
-  for (const auto& list : merged.lists) all_chunks += list->size();
+  std::uint64_t all_bytes = 0;
+  for (const auto& list : merged.lists) {
+    all_chunks += list->size();
+    all_bytes += list->bytes();
+  }
   // A fetch unpacks about one chunk of each list in vain. Where that is little, merging them first would only
   // be one more pass, on one thread.
   const std::uint64_t chunks_per_fetch =
       std::min(all_chunks / std::max<std::uint64_t>(request.ranges, 1),
                std::min(request.page_bytes, largest_page_bytes) / client::key_chunk_bytes);
-  if (chunks_per_fetch >= 2 * merged.lists.size()) {
+  const bool fetched_once = request.stride == 0 && all_bytes <= request.page_bytes / 2;
+  if (neighbours.empty() && (fetched_once || chunks_per_fetch >= 2 * merged.lists.size())) {
     for (const auto& list : merged.lists) list->sample(sampler);
   } else {
     const auto list = std::make_shared<List>(*this);
@@ -276,7 +283,8 @@ protocol::MergedKeys KeySpool::merge(const protocol::MergeKeys& request, const s
       check_stop(stop);
       list->add(std::move(chunk));
     });
-    for (const auto entries = entries_of(merged.lists, {}); entries->next();) {
+    neighbours.push_back(entries_of(merged.lists, {}));
+    for (const auto entries = format::merge(std::move(neighbours)); entries->next();) {
       chunks.add(entries->key(), entries->value());
       sampler.add(entries->key(), 1);
     }

@@ -28,7 +28,8 @@ class KeySpool {
   bool wants_again(commit::PartyId writer) const;
 
   /// These throw Unavailable if the entries are no longer all here.
-  protocol::MergedKeys merge(const protocol::MergeKeys& request, const std::stop_token& stop);
+  protocol::MergedKeys merge(const protocol::MergeKeys& request, const std::stop_token& stop,
+                             std::vector<std::unique_ptr<format::Cursor>> neighbours = {});
   protocol::KeyPage fetch(const protocol::FetchKeys& request) const;
 
  private:

@@ -6,6 +6,7 @@
 #include "commit/protocol/nonces.hpp"
 #include "node/common/peer_protocol.hpp"
 #include "node/common/resources.hpp"
+#include "node/index/hubs.hpp"
 
 namespace cairn::node {
 
@@ -16,8 +17,14 @@ constexpr std::uint32_t spare_nonces = commit::nonces_per_block / 2;
 /// How many ranges of keys to build at once.
 std::size_t ranges_for(std::uint64_t entries, std::uint32_t nodes);
 
-/// Has each home merge its writers' keys, and cuts those lists and the base's index into ranges.
+/// Has a hub's neighbours merge their writers' keys.
+std::vector<std::unique_ptr<format::Cursor>> gather_keys(Resources& node,
+                                                         const std::vector<commit::KeySource>& homes,
+                                                         commit::HoldingSet& holdings);
+
+/// Has each hub merge its keys, and cuts those lists and the base's index into ranges.
 std::vector<protocol::BuildRange> plan_ranges(Resources& node, const commit::BuildTask& task,
+                                              const std::vector<Neighbourhood>& hubs,
                                               client::SegmentReader& reader, commit::HoldingSet& holdings);
 
 /// The writers' entries in a range: those that it encloses, and those at their homes.

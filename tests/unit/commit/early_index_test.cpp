@@ -124,6 +124,60 @@ TEST_F(EarlyIndex, IsBuiltAgainOnceRevisedKeysHaveCome) {
   EXPECT_EQ(builds[1].sources.at(1).revised, std::set<PartyId>{2});
 }
 
+TEST_F(EarlyIndex, OutlastsItsCoordinator) {
+  hand_in_early();
+  pass(300ms);
+  fail_over();
+  pass(300ms);
+  finish(0);
+  finish(1);
+  settle();
+  EXPECT_EQ(verdicts.at(1).state, State::committed);
+  EXPECT_EQ(builds.size(), 1);
+}
+
+TEST_F(EarlyIndex, OutlastsTheHomeOfARank) {
+  hand_in_early();
+  dead.insert(1);
+  pass(timing::node_silence + 200ms);
+  dead.clear();
+  ++writers[1].serial;
+  report(2, writers[1]);
+  pass(300ms);
+  finish(0);
+  ++writers[1].serial;
+  writers[1].writing->receipt->early = false;
+  report(2, writers[1]);
+  settle();
+  EXPECT_EQ(verdicts.at(1).state, State::committed);
+  EXPECT_EQ(builds.size(), 1);
+}
+
+TEST_F(EarlyIndex, OfAnEarlierTermIsNotUsedForOtherKeys) {
+  hand_in_early();
+  pass(300ms);
+  fail_over();
+  finish(0);
+  hand_in(1, {.revised = true});
+  pass(300ms);
+  EXPECT_EQ(verdicts.at(1).state, State::committed);
+  ASSERT_EQ(builds.size(), 2);
+  EXPECT_EQ(builds[1].sources.at(1).revised, std::set<PartyId>{2});
+}
+
+TEST_F(EarlyIndex, IsTriedAgainAFewTimes) {
+  build_failure = {Errc::unavailable, "a home is silent"};
+  hand_in_early();
+  pass(2s);
+  EXPECT_EQ(builds.size(), 3);
+  EXPECT_NE(builds[1].nonces, builds[0].nonces);
+  build_failure = {};
+  finish(0);
+  finish(1);
+  settle();
+  EXPECT_EQ(verdicts.at(1).state, State::committed);
+}
+
 TEST(Holdings, CoverOnlyWhatLiesOnTheSameHoldersOfOneSegment) {
   const auto on = [](std::initializer_list<std::uint8_t> slots) {
     Holding holding;

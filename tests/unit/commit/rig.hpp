@@ -139,6 +139,7 @@ class Rig {
   std::set<NodeId> dead;      ///< They say nothing.
   bool slow_catalog = false;  ///< A write lasts until `end_write`.
   std::uint8_t shards_after_repair = nodes;
+  Status build_failure;
   int repairs = 0;
   bool repairs_end = true;
   int drains = 0;  ///< Shares that were started.
@@ -163,6 +164,7 @@ class Rig {
   /// No drain ever succeeds.
   std::optional<TaskResult> work(const Task& task) {
     if (const auto* build = std::get_if<BuildTask>(&task)) {
+      if (!build_failure.ok()) return TaskResult{build_failure};
       TaskResult built{.holdings = {held_by(nodes)}, .root = {{{{build->txn}}, 100, everywhere}, 0, 100}};
       std::ranges::copy(build->holdings, std::back_inserter(built.holdings));
       for (const KeySource& source : build->sources) {
