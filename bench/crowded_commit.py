@@ -7,10 +7,15 @@ Needs root, and the targets cairn and scale_bench in $CAIRN_BUILD. journal/index
 import argparse
 import json
 import subprocess
+import sys
 import time
 from pathlib import Path
 
-from growth import BIN, Nodes, run_alone
+from growth import Nodes
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
+from faults.cluster import BIN  # noqa: E402
+from faults.hosts import run_alone  # noqa: E402
 
 
 def main(args: argparse.Namespace, folder: Path) -> None:
