@@ -505,6 +505,9 @@ CAIRN_API cairn_code cairn_mark_pinned(const cairn_run* run, uint64_t id, bool p
 
 /// Waits up to `limit_ms`. With NULL for `persisted`, running out of time is the error CAIRN_UNAVAILABLE.
 CAIRN_API cairn_code cairn_persist(const cairn_run* run, uint64_t id, int64_t limit_ms, bool* persisted);
+/// The same, and the version goes ahead of the run's older ones.
+CAIRN_API cairn_code cairn_persist_first(const cairn_run* run, uint64_t id, int64_t limit_ms,
+                                         bool* persisted);
 CAIRN_API cairn_code cairn_evict(const cairn_run* run, uint64_t id);
 CAIRN_API cairn_code cairn_stage(const cairn_run* run, uint64_t id);
 
@@ -539,6 +542,15 @@ CAIRN_API cairn_code cairn_prune(const cairn_run* run, const cairn_retention* ru
 /// Has the cluster prune the run by this rule from now on. NULL ends that.
 CAIRN_API cairn_code cairn_set_retention(const cairn_run* run, const cairn_retention* rule);
 CAIRN_API cairn_code cairn_get_retention(const cairn_run* run, cairn_retention* rule, bool* found);
+
+/// Lets the drain skip a version that a newer fit one has superseded before its upload began.
+typedef struct cairn_drain_rule {
+  size_t struct_size;
+  uint64_t every;  ///< It skips none whose step, or ID if it has no step, is a multiple of this.
+} cairn_drain_rule;
+/// With NULL, all versions are persisted.
+CAIRN_API cairn_code cairn_set_drain_rule(const cairn_run* run, const cairn_drain_rule* rule);
+CAIRN_API cairn_code cairn_get_drain_rule(const cairn_run* run, cairn_drain_rule* rule, bool* found);
 
 typedef struct cairn_advice {
   size_t struct_size;

@@ -335,11 +335,17 @@ class CAIRN_API Run {
   /// earlier rule kept are left to prune.
   void set_retention(const std::optional<Retention>& rule) const;
   std::optional<Retention> retention() const;
+  /// Lets the run's versions commit faster than the archive takes them. With an empty rule, all are
+  /// persisted.
+  void set_drain_rule(const std::optional<DrainRule>& rule) const;
+  std::optional<DrainRule> drain_rule() const;
 
   /// Whether the version is persisted, after waiting up to `limit` for that. If it already was, the archive
   /// is checked, for up to 2 s even if `limit` is less, and what it has lost is drained again. Throws Corrupt
-  /// if that cannot be done.
+  /// if that cannot be done. Unless `limit` is 0, no DrainRule skips the version from then on.
   bool persist(VersionId version, Millis limit = Millis::max()) const;
+  /// The same, and the version goes ahead of the run's older ones, even after the call has returned.
+  bool persist_first(VersionId version, Millis limit = Millis::max()) const;
   /// Throws Refused unless the version is persisted, and the archive still has all of it.
   void evict(VersionId version) const;
   /// Brings an evicted version back. Throws BufferFull if unpersisted data leaves it no room.

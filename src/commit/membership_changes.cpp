@@ -268,7 +268,7 @@ void MembershipChanges::regroup_nodes() {
   const auto long_dead = std::bind_front(&MembershipChanges::long_dead, this);
   const bool moved = awaited_.empty() && repair_.idle() && !state_.uncompared();
   Spaces spaces = survey_spaces();
-  spaces.all_unused = versions_.all().empty() && state_.ledger.unpersisted().empty() &&
+  spaces.all_unused = versions_.all().empty() && state_.ledger.committed().empty() &&
                       state_.ledger.at_risk().empty() && !roster.any_impaired();
   const std::set<NodeId> missed = missed_nodes();
   if (!missed.empty()) spaces.emptier = emptier_nodes(roster);

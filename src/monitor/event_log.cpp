@@ -48,7 +48,7 @@ void log_one(const event::Changed& changed) {
     case State::lost:
       return log_version(err, "lost", record, {{"reason", record.ending.message}});
     case State::pruned:
-      return log_version(info, "prune", record);
+      return log_version(info, record.skipped() ? "skip" : "prune", record);
   }
 }
 

@@ -140,6 +140,10 @@ def test_marks_and_retention(run: cairn.Run) -> None:
     for rule in (cairn.Retention(keep_last=9, keep_every=2), cairn.Retention(keep_within=900.5), None):
         run.set_retention(rule)
         assert run.retention() == rule
+    for drain in (cairn.DrainRule(), cairn.DrainRule(every=7), None):
+        run.set_drain_rule(drain)
+        assert (run.drain_rule(), run.retention()) == (drain, None)
+    assert run.persist(3, first=True)
 
 
 def test_a_step_names_a_version(run: cairn.Run) -> None:

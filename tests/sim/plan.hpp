@@ -10,8 +10,12 @@ struct Plan {
   /// Most rules for groups begin at 64 nodes, which the seeds from this one on have.
   static constexpr std::uint64_t first_large_seed = 1'000'000'000;
 
-  Plan(Random& random, bool large)
-      : single_failure(random.percent(25)),
+  /// In the seeds from this one up to those, runs get drain rules, and versions are sent first.
+  static constexpr std::uint64_t first_skipping_seed = 500'000'000;
+
+  Plan(Random& random, bool large, bool skipping)
+      : skips(skipping),
+        single_failure(random.percent(25)),
         changes(random.percent(50)),
         restarts(random.percent(single_failure ? 30 : 10)),
         founders(large               ? 64
@@ -55,6 +59,7 @@ struct Plan {
   /// Versions and whole runs are deleted, and the runs' names used again.
   bool deletes() const { return !single_failure && storm.count() % 3 == 0; }
 
+  bool skips;
   /// One node fails once and nothing else goes wrong, so only a flawed version may be aborted.
   bool single_failure;
   bool changes;   ///< Nodes are added, replaced and retired meanwhile.

@@ -37,9 +37,14 @@ class Scenario {
     world_.tiers.archive_up = true;
     await("ending the jobs", [this] { return jobs_running(); });
     await("changing the nodes", [this] { return world_.plan.changes ? admin_.unfinished() : ""; });
-    await("draining", [this] { return unsettled_versions(); });
+    await("draining", [this] { return unsettled_versions(world_.plan.skips); });
+    if (plan.skips) await("ending the drain rules", [this] { return end_drain_rules(world_); });
     write_again();
-    await("draining again", [this] { return unsettled_versions(); });
+    await("draining again", [this] {
+      // A recovery may have brought a rule back.
+      const std::string ruled = world_.plan.skips ? end_drain_rules(world_) : "";
+      return ruled.empty() ? unsettled_versions() : ruled;
+    });
     await("cleaning up", [this] { return leftovers(); });
     await("sharing", [this] { return sharing_.serve_both_users(); });
     await("draining the users' versions", [this] { return unsettled_versions(); });
@@ -106,6 +111,7 @@ class Scenario {
         if (std::ranges::none_of(world_.jobs, busy)) Job::launch(world_, {run});
       }
       if (random.percent(60)) browse(world_);
+      if (plan.skips && random.percent(30)) steer_drain(world_);
       if (plan.mischief > 0 && random.percent(3)) sharing_.set_some_quota();
       // It must be refused, since the first job of each run lives.
       if (plan.single_failure && world_.oracle.newest(World::run_name(0)).version > 0 && random.percent(5))
@@ -171,8 +177,9 @@ class Scenario {
                : "a job still waits";
   }
 
-  std::string unsettled_versions() {
+  std::string unsettled_versions(bool but_aside = false) {
     for (const auto& [txn, record] : world_.oracle.records()) {
+      if (but_aside && record.is_aside() && world_.oracle.is_superseded(record)) continue;
       if (record.state == State::open || record.state == State::committed ||
           record.published < record.revision || (record.state == State::pruned && !record.swept)) {
         return fmt::format("{} is {}", name_of(record), name_of(record.state));
@@ -216,7 +223,9 @@ class Scenario {
 }  // namespace
 
 World::World(std::uint64_t seed, std::string* trace_into)
-    : Simulation(seed, trace_into), plan(random, seed >= Plan::first_large_seed) {
+    : Simulation(seed, trace_into),
+      plan(random, seed >= Plan::first_large_seed,
+           seed >= Plan::first_skipping_seed && seed < Plan::first_large_seed) {
   catalog.replace_after = plan.replace_after;
   catalog.disk_time = plan.catalog_time;
   catalog.ask_archive = [this] { return tiers.archive_state(); };

@@ -171,6 +171,7 @@ class Work : public std::enable_shared_from_this<Work> {
   }
 
   Step step(const commit::DrainTask& task) {
+    world_.oracle.uploading(task.portion.root.segment.id.pack.txn);
     const auto& records = world_.oracle.records();
     if (const auto own = records.find(task.portion.root.segment.id.pack.txn);
         own != records.end() && own->second.run == world_.undrained_run)

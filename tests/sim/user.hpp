@@ -14,6 +14,10 @@ void ask(World& world, Rank& rank, const commit::Query& query, const Coordinator
 
 /// Makes one query, mark or abort at random, and checks the answer.
 void browse(World& world);
+/// Sets or ends a drain rule, or asks for a version to be persisted, perhaps first.
+void steer_drain(World& world);
+/// Says which run still has one.
+std::string end_drain_rules(World& world);
 /// As `cairn rm`, but it gives up at the first obstacle.
 void try_to_remove(World& world, const std::string& run, std::optional<VersionId> version);
 

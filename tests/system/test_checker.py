@@ -72,7 +72,27 @@ GOOD = [
 
 GOES_BACK = saved(60, 5, run="h", job="b")  # That job has restarted from version 3.
 
+# In run s, the drain may skip all but the multiples of 3.
+SKIPS = [call(0, "drain", every=30, run="s"),
+         *(each for version in range(1, 6) for each in saved(10 * version, version, run="s"))]
+
+
+def skipped(version: int) -> Call:
+    return call(70, "open", version, error="not_found", message="skipped, and pruned", run="s")
+
+
+def test_a_superseded_version_may_be_skipped() -> None:
+    assert not check([*GOOD, *(each for each in SKIPS if (each.op, each.args["version"]) != ("read", 2)),
+                      skipped(2)])
+
+
 BAD = {
+    "a multiple is skipped": ("prunes_keep_to_the_rule", [*SKIPS, skipped(3)]),
+    "the newest is skipped": ("prunes_keep_to_the_rule", [*SKIPS, skipped(5)]),
+    "one that went first is skipped": ("prunes_keep_to_the_rule",
+                                       [*SKIPS, call(23, "first", 2, run="s"), skipped(2)]),
+    "a base is skipped": ("prunes_keep_to_the_rule",
+                          [*SKIPS, call(29, "begin", 3, base=2, run="s"), skipped(2)]),
     "acknowledged, never read": ("acknowledged_is_read_at_the_end", saved(60, 5, job="b")[:-1]),
     "a listing omits a commit": ("saved_stays_saved", [call(60, "versions", 3, [])]),
     "listed as lost": ("saved_stays_saved", [call(60, "versions", 3, [info(3, "lost")])]),

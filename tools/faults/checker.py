@@ -194,7 +194,8 @@ def restart_agrees_and_fences(facts: Facts) -> Findings:
         for new in jobs.values():
             for job in (job for job, old in jobs.items() if facts.before(old, new)):
                 for version in written[run, job]:
-                    if version > version_given(new) and not facts.may_be_marked(run, version, "unfit", new):
+                    if (version > version_given(new) and not facts.may_be_marked(run, version, "unfit", new)
+                            and not facts.gave_way(run, version, new)):
                         yield f"the older {job} committed version {version}", new
 
 
@@ -314,6 +315,7 @@ def tally(calls: list[Call]) -> dict[str, int]:
             "restarts": done["restart"], "reads": done["read"] + done["cell"], "newest": done["newest"],
             "evictions": done["evict"], "on_a_base": len(facts.bases.keys() & facts.acknowledged.keys()),
             "pruned": len(facts.pruned), "opened_alone": done["archive_open"], "deleted": done["removal"],
+            "skipped": sum(run in facts.drain_rule for run, _ in facts.pruned), "sent_first": done["first"],
             "folders": sum(txn.run.endswith("-folders") for txn in facts.acknowledged),
             "refusals": sum(call.op.startswith("forbidden_") and call.error == "refused" for call in calls),
             "intruders": sum(call.error == "refused" for call in facts.of("intrude")),

@@ -57,6 +57,7 @@ class Facts:
         # Every prune of a run has the same rule, so only the first matters.
         self.first_prune = {call.run: call for call in reversed(list(self.of("prune", "retain")))
                             if call.op == "prune" or call.args["on"]}
+        self.drain_rule = {call.run: call for call in reversed(list(self.of("drain")))}
         self.pruned = {(call.run, version) for call in calls for version in said_pruned(call)}
         self.finishes: dict[Txn, dict[int, Call]] = defaultdict(dict)
         self.doomed = {call.txn for call in self.of("doom")}
@@ -67,6 +68,7 @@ class Facts:
         self.visible: dict[str, dict[int, Call]] = defaultdict(dict)
         for call in sorted(calls, key=lambda call: call.end):
             self.learn(call)
+        self.unskippable = self.find_unskippable()
         self.late_unfit_marks = self.spread_late_marks()
         self.abandoned = self.find_forks()
         self.origins = self.inherit()
@@ -107,6 +109,14 @@ class Facts:
     def learn_committed(self, txn: Txn, call: Call) -> None:
         self.committed.setdefault(txn, call)
         self.visible[txn.run].setdefault(txn.version, call)
+
+    def find_unskippable(self) -> set[tuple[str, int]]:
+        """Those that went first, or were persisted, and the bases of those that stay."""
+        found = {(call.run, call.args["version"]) for call in self.of("first", "persist") if call.ok}
+        found |= {txn[:2] for call in self.calls for txn, state in described(call, archive_too=True)
+                  if state == "persisted"}
+        return found | {(txn.run, base) for txn, base in self.bases.items()
+                        if txn in self.committed and txn[:2] not in self.pruned}
 
     def inherit(self) -> dict[Txn, dict[str, Call]]:
         """The keys that each committed transaction holds, with the put that wrote each."""
@@ -163,7 +173,12 @@ class Facts:
     def may_be_pruned(self, run: str, version: int, by: Call) -> bool:
         """Whether the rule allowed that before the call ended. Only the newest version is ever pinned."""
         prune, pin = self.first_prune.get(run), self.marks.get((run, version, "pinned"))
-        if not prune or self.before(by, prune) or keeps_its_step(prune, version) or pin and pin.ok:
+        if pin and pin.ok:
+            return False
+        if drain := self.drain_rule.get(run):
+            return (not self.before(by, drain) and 10 * version % drain.args["every"] != 0
+                    and (run, version) not in self.unskippable and self.may_be_followed(run, version, 1, by))
+        if not prune or self.before(by, prune) or keeps_its_step(prune, version):
             return False
         return (self.may_be_followed(run, version, prune.args["keep_last"], by)
                 or self.may_be_abandoned(run, version, by))
@@ -172,10 +187,14 @@ class Facts:
         """The one excuse for an absence: the rule allowed a prune, and the store says that it made one."""
         return (run, version) in self.pruned and self.may_be_pruned(run, version, by)
 
+    def gave_way(self, run: str, version: int, by: Call) -> bool:
+        """Whether it was skipped for a later version, which may then have been marked unfit."""
+        return run in self.drain_rule and self.is_pruned(run, version, by)
+
     def newest_fit_before(self, call: Call) -> int:
-        """As newest_before, passing over those that may have been marked unfit."""
+        """As newest_before, passing over those that may have been marked unfit, or skipped for such."""
         version = self.newest_before(call)
-        while self.may_be_marked(call.run, version, "unfit", call):
+        while self.may_be_marked(call.run, version, "unfit", call) or self.gave_way(call.run, version, call):
             version = max((lower for lower in self.visible[call.run] if lower < version), default=0)
         return version
 

@@ -16,6 +16,7 @@ class Heirs(Writers):
     """A version's base is the job's last. That is the newest fit one, so no prune takes it."""
 
     base = 0
+    based = 0.85
 
     def restart(self) -> bool:
         if not super().restart():
@@ -27,7 +28,7 @@ class Heirs(Writers):
 
     def step(self, op: str, version: int, attempt: int = 0, who: list[int] | None = None,
              **args: object) -> bool:
-        if op == "begin" and self.base and self.random.random() < 0.85:
+        if op == "begin" and self.base and self.random.random() < self.based:
             args["base"] = self.base
         done = super().step(op, version, attempt, who, **args)
         if done and op == "wait" and who is None:
@@ -56,6 +57,20 @@ class Heirs(Writers):
             return False
         mark = self.random.choices([None, "pinned", "unfit"], [18, 1, has_older])[0]
         return mark is None or self.step("mark", self.last, who=[0], mark=mark) and mark != "unfit"
+
+
+class Skippers(Heirs):
+    """The drain may skip what these write, but for each seventh ID. Now and then one goes first."""
+
+    based = 0.15
+    ruled = False
+
+    def restart(self) -> bool:
+        self.ruled = self.ruled or self.job.step("drain", [0], every=70)[0].ok
+        return super().restart()
+
+    def plain(self) -> bool:
+        return super().plain() and (self.random.random() < 0.9 or self.step("first", self.last, who=[0]))
 
 
 class Unfit(Writers):

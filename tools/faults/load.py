@@ -12,7 +12,7 @@ from . import credentials
 from .client import Client
 from .folders import Folders
 from .history import Recorder
-from .lineage import KEEP, Heirs, Unfit, tend
+from .lineage import KEEP, Heirs, Skippers, Unfit, tend
 from .readers import Look, Reader, read_versions, saved_versions
 from .removals import Removals
 from .spools import Spoolers
@@ -32,7 +32,7 @@ def runs_of(names: list[str]) -> list[str]:
 
 
 class Load:
-    """Writes the runs NAME-0, NAME-1 and so on, and NAME-lineage, -unfit, -spool, -folders and -deleted.
+    """Writes the runs NAME-0, NAME-1 and so on, and NAME-lineage, -skips, -unfit, -spool and more.
 
     All are new. `config` must be an administrator's. `archive` is a file with the cluster's [archive].
     """
@@ -43,10 +43,11 @@ class Load:
         self.recorder = recorder
         self.name = name
         self.lineage = f"{name}-lineage"
+        self.skips = f"{name}-skips"
         self.unfit = f"{name}-unfit"
         self.spool = f"{name}-spool"
         self.folders = Folders(f"{name}-folders", config, recorder, timeout_s)
-        self.runs = [*runs_of([name]), self.lineage, self.unfit, self.spool, self.folders.run]
+        self.runs = [*runs_of([name]), self.lineage, self.skips, self.unfit, self.spool, self.folders.run]
         self.timeout_s = timeout_s
 
     def connect(self, config: Path | None = None, env: dict[str, str] | None = None) -> Client:
@@ -73,6 +74,9 @@ class Load:
         yield Unfit(self.unfit, f"{seed} {self.unfit}", version_bytes, scoped, self.recorder).work
         for number, tending in enumerate(LINEAGE_LOOKS):
             yield reader(tending, [self.lineage], f"{self.lineage} {number}", scoped)
+
+        yield Skippers(self.skips, f"{seed} {self.skips}", version_bytes, scoped, self.recorder).work
+        yield reader(Reader.analyse, [self.skips], self.skips, scoped)
 
         folders = Folders(self.folders.run, issued.writer, self.recorder, self.timeout_s)
         yield partial(folders.keep_saving, f"{seed} {folders.run}", version_bytes)
@@ -121,7 +125,8 @@ class Load:
                 if run == self.lineage:  # The rule must not prune behind this read, where nobody would ask.
                     client.call("retain", run=run, on=False, **KEEP)
                 saved = saved_versions(client, run)
-            self.read(run, list(range(1, saved[-1] + 1)) if saved and run == self.lineage else saved, False)
+            pruned = saved and run in (self.lineage, self.skips)
+            self.read(run, list(range(1, saved[-1] + 1)) if pruned else saved, False)
 
         with ThreadPoolExecutor() as pool:
             list(pool.map(read_run, self.runs))

@@ -324,6 +324,13 @@ module cairn_c_functions
       integer(c_int64_t), value :: id, limit_ms
       logical(c_bool), intent(inout), optional :: persisted
     end function
+    integer(c_int32_t) function c_persist_first(run, id, limit_ms, persisted) &
+      bind(c, name='cairn_persist_first')
+      import
+      type(c_ptr), value :: run
+      integer(c_int64_t), value :: id, limit_ms
+      logical(c_bool), intent(inout), optional :: persisted
+    end function
     integer(c_int32_t) function c_evict(run, id) bind(c, name='cairn_evict')
       import
       type(c_ptr), value :: run
@@ -356,6 +363,17 @@ module cairn_c_functions
       import
       type(c_ptr), value :: run
       type(c_retention), intent(inout) :: rule
+      logical(c_bool), intent(inout), optional :: found
+    end function
+    integer(c_int32_t) function c_set_drain_rule(run, rule) bind(c, name='cairn_set_drain_rule')
+      import
+      type(c_ptr), value :: run
+      type(c_drain_rule), intent(in), optional :: rule
+    end function
+    integer(c_int32_t) function c_get_drain_rule(run, rule, found) bind(c, name='cairn_get_drain_rule')
+      import
+      type(c_ptr), value :: run
+      type(c_drain_rule), intent(inout) :: rule
       logical(c_bool), intent(inout), optional :: found
     end function
     integer(c_int32_t) function c_advise(run, bytes, advice) bind(c, name='cairn_advise')

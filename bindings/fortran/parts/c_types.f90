@@ -135,6 +135,11 @@ module cairn_c_types
     integer(c_int64_t) :: keep_last = 0, keep_every = 0, keep_within_ms = 0
   end type
 
+  type, bind(c) :: c_drain_rule
+    integer(c_size_t) :: struct_size = 0
+    integer(c_int64_t) :: every = 0
+  end type
+
   type, bind(c) :: c_prune_report
     type(c_list) :: pruned, spared
     type(c_ptr) :: spared_reasons

@@ -4,6 +4,7 @@ module cairn_pruning
   implicit none
   private
   public :: cairn_prune, cairn_set_retention, cairn_get_retention, cairn_advise
+  public :: cairn_set_drain_rule, cairn_get_drain_rule
 
   type, public :: cairn_prune_report
     integer(int64), allocatable :: pruned(:)
@@ -90,6 +91,44 @@ contains
     keep_last = rule%keep_last
     keep_every = rule%keep_every
     if (present(keep_within_ms)) keep_within_ms = rule%keep_within_ms
+    call finish(code, stat, errmsg)
+  end subroutine
+
+  !> If it `skips`, the drain may skip superseded versions, but for the multiples of `every`.
+  subroutine cairn_set_drain_rule(run, skips, every, stat, errmsg)
+    type(cairn_run), intent(in) :: run
+    logical, intent(in) :: skips
+    class(*), intent(in), optional :: every
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    type(c_drain_rule), allocatable :: rule
+    integer :: code
+
+    code = cairn_ok
+    if (skips) then
+      allocate(rule)
+      rule%struct_size = c_sizeof(rule)
+      rule%every = natural_from(every, 'every', code)
+    end if
+    if (code == cairn_ok) code = c_set_drain_rule(run%handle, rule)
+    call finish(code, stat, errmsg)
+  end subroutine
+
+  subroutine cairn_get_drain_rule(run, skips, every, stat, errmsg)
+    type(cairn_run), intent(in) :: run
+    logical, intent(out) :: skips
+    integer(int64), intent(out), optional :: every
+    integer, intent(out), optional :: stat
+    character(*), intent(inout), optional :: errmsg
+    type(c_drain_rule) :: rule
+    logical(c_bool) :: found
+    integer :: code
+
+    rule%struct_size = c_sizeof(rule)
+    found = .false.
+    code = c_get_drain_rule(run%handle, rule, found)
+    skips = found
+    if (present(every)) every = rule%every
     call finish(code, stat, errmsg)
   end subroutine
 

@@ -159,21 +159,29 @@ contains
   end subroutine
 
   !> Without `persisted`, running out of time is the error cairn_unavailable.
-  subroutine cairn_persist(run, id, persisted, limit_ms, stat, errmsg)
+  subroutine cairn_persist(run, id, persisted, limit_ms, stat, errmsg, first)
     type(cairn_run), intent(in) :: run
     class(*), intent(in) :: id
     logical, intent(out), optional :: persisted
+    logical, intent(in), optional :: first  !< It goes ahead of the run's older versions.
     class(*), intent(in), optional :: limit_ms
     integer, intent(out), optional :: stat
     character(*), intent(inout), optional :: errmsg
     logical(c_bool), allocatable :: answer
     integer(int64) :: version, limit
     integer :: code
+    logical :: ahead
 
     call read_id(id, version, code)
     limit = natural_from(limit_ms, 'limit_ms', code, forever)
+    ahead = .false.
+    if (present(first)) ahead = first
     call ask(persisted, answer)
-    if (code == cairn_ok) code = c_persist(run%handle, version, limit, answer)
+    if (code == cairn_ok .and. ahead) then
+      code = c_persist_first(run%handle, version, limit, answer)
+    else if (code == cairn_ok) then
+      code = c_persist(run%handle, version, limit, answer)
+    end if
     call tell(persisted, answer)
     call finish(code, stat, errmsg)
   end subroutine

@@ -21,14 +21,14 @@ from ._status import (Activity, AwaitedRanks, ClusterStatus, DrainStatus, Exposu
                       PrefixUsage, RoomStatus, RunStatus, Usage)
 from ._store import Store, connect, open_archive
 from ._transaction import Commit, Transaction
-from ._values import (Advice, ArrayInfo, Box, Participant, PruneReport, RecoverReport, Retention, Sample,
-                      VerifyReport, VersionInfo, VersionTimes, WriteStats)
+from ._values import (Advice, ArrayInfo, Box, DrainRule, Participant, PruneReport, RecoverReport, Retention,
+                      Sample, VerifyReport, VersionInfo, VersionTimes, WriteStats)
 from ._version import Version
 
 __all__ = [
     "Aborted", "Activity", "Advice", "Array", "ArrayInfo", "ArrayView", "AwaitedRanks", "Block", "Box",
-    "BufferFull", "ClusterStatus", "Commit", "Corrupt", "DeviceArray", "DrainStatus", "Error", "Exposure",
-    "GetQueue", "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OnDevice", "OpenStatus",
+    "BufferFull", "ClusterStatus", "Commit", "Corrupt", "DeviceArray", "DrainRule", "DrainStatus", "Error",
+    "Exposure", "GetQueue", "Invalid", "IoError", "Lost", "NodeStatus", "NotFound", "OnDevice", "OpenStatus",
     "OutcomeUnknown", "Participant", "PrefixUsage", "PruneReport", "RecoverReport", "Refused", "Region",
     "Retention", "RoomStatus", "Run", "RunStatus", "Sample", "Series", "Store", "Transaction", "Unavailable",
     "Usage", "VerifyReport", "Version", "VersionInfo", "VersionTimes", "WriteStats", "__version__", "connect",

@@ -10,8 +10,8 @@ from ._errors import NotFound, Refused
 from ._family import Family
 from ._series import Series, series
 from ._transaction import Transaction
-from ._values import (DTYPES, Advice, Box, Name, Participant, PruneReport, Retention, Sample, VerifyReport,
-                      VersionInfo, version_info)
+from ._values import (DTYPES, Advice, Box, DrainRule, Name, Participant, PruneReport, Retention, Sample,
+                      VerifyReport, VersionInfo, version_info)
 from ._version import Version
 
 History = Literal["check", "trust", "branch", "afresh"]
@@ -190,9 +190,20 @@ class Run:
         fields = self._native.retention()
         return None if fields is None else Retention(**fields)
 
-    def persist(self, version: int, timeout: float | None = None) -> bool:
-        """Whether the version is in the archive, after waiting up to `timeout` for that."""
-        return self._native.persist(version, timeout)
+    def set_drain_rule(self, rule: DrainRule | None) -> None:
+        """Lets versions commit faster than the archive takes them. With None, all are persisted."""
+        self._native.set_drain_rule(rule)
+
+    def drain_rule(self) -> DrainRule | None:
+        fields = self._native.drain_rule()
+        return None if fields is None else DrainRule(**fields)
+
+    def persist(self, version: int, timeout: float | None = None, *, first: bool = False) -> bool:
+        """Whether the version is in the archive, after waiting up to `timeout` for that.
+
+        With `first`, it goes ahead of the run's older versions.
+        """
+        return self._native.persist(version, timeout, first)
 
     def evict(self, version: int) -> None:
         """Drops a version from the buffer. Raises Refused unless it is persisted."""

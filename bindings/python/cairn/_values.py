@@ -179,6 +179,14 @@ class Retention:
 
 
 @dataclass(frozen=True, slots=True)
+class DrainRule:
+    """Lets the drain skip a version that a newer fit one has superseded before its upload began."""
+
+    every: int = 0
+    """It skips none whose step, or ID if it has no step, is a multiple of this."""
+
+
+@dataclass(frozen=True, slots=True)
 class PruneReport:
     pruned: list[int]
     spared: list[tuple[int, str]]

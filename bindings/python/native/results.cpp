@@ -88,6 +88,8 @@ py::object to_python(const WriteStats& stats) {
                  {"blocked_by", stats.blocked_by}});
 }
 
+py::object to_python(const DrainRule& rule) { return record({{"every", rule.every}}); }
+
 py::object to_python(const Retention& rule) {
   return record(
       {{"keep_last", rule.keep_last}, {"keep_every", rule.keep_every}, {"keep_within", rule.keep_within}});

@@ -25,6 +25,7 @@ py::object to_python(const VersionTimes& times);
 py::object to_python(const VersionInfo& info);
 py::object to_python(const WriteStats& stats);
 py::object to_python(const Retention& rule);
+py::object to_python(const DrainRule& rule);
 py::object to_python(const PruneReport& report);
 py::object to_python(const Advice& advice);
 py::object to_python(const VerifyReport& report);

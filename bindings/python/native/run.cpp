@@ -140,9 +140,17 @@ void set_retention(const RunHandle& self, py::handle given) {
   self.use([&](const Run& run) { run.set_retention(rule); });
 }
 
-bool persist(const RunHandle& self, py::handle id, py::handle timeout) {
+void set_drain_rule(const RunHandle& self, py::handle given) {
+  std::optional<DrainRule> rule;
+  if (!given.is_none()) rule = {to_whole<std::uint64_t>(given.attr("every"), "every")};
+  self.use([&](const Run& run) { run.set_drain_rule(rule); });
+}
+
+bool persist(const RunHandle& self, py::handle id, py::handle timeout, bool first) {
   const Millis limit = to_millis(timeout, "the timeout");
-  return self.use([&, version = to_version(id)](const Run& run) { return run.persist(version, limit); });
+  return self.use([&, version = to_version(id)](const Run& run) {
+    return first ? run.persist_first(version, limit) : run.persist(version, limit);
+  });
 }
 
 void evict(const RunHandle& self, py::handle id) {
@@ -181,6 +189,8 @@ void define_run(py::module_& module) {
       .def("prune", prune)
       .def("set_retention", set_retention)
       .def("retention", getter<&Run::retention, Run>)
+      .def("set_drain_rule", set_drain_rule)
+      .def("drain_rule", getter<&Run::drain_rule, Run>)
       .def("persist", persist)
       .def("evict", evict)
       .def("stage", stage)

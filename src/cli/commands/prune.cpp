@@ -1,3 +1,4 @@
+#include "base/text.hpp"
 #include "base/units.hpp"
 #include "cli/common/json.hpp"
 #include "cli/common/output.hpp"
@@ -5,6 +6,7 @@
 #include "cli/common/waiting.hpp"
 #include "client/api/run_handle.hpp"
 #include "commit/prune/retention.hpp"
+#include "commit/prune/skipping.hpp"
 
 namespace cairn::cli {
 namespace {
@@ -65,30 +67,51 @@ void tell_spared(const Run& run, const Retention& rule) {
       left.value()));
 }
 
-Json json_of_rule(const Retention& rule) {
-  Json json{{"keep_last", rule.keep_last}, {"keep_every", rule.keep_every}};
-  if (rule.keep_within > 0ms) json["keep_within_s"] = std::chrono::duration<double>(rule.keep_within).count();
+Json json_of_rule(const commit::Rule& rule) {
+  Json json;
+  if (const auto& keep = rule.keep) {
+    json = {{"keep_last", keep->keep_last}, {"keep_every", keep->keep_every}};
+    if (keep->keep_within > 0ms)
+      json["keep_within_s"] = std::chrono::duration<double>(keep->keep_within).count();
+  }
+  if (rule.drain)
+    json["drain"] = rule.drain->every == 0 ? "newest" : fmt::format("every:{}", rule.drain->every);
   return json;
+}
+
+std::optional<DrainRule> drain_rule_of(const Arguments& arguments) {
+  constexpr std::string_view every = "every:";
+  const std::string word = arguments.text("--drain").value_or("all");
+  if (word == "all") return std::nullopt;
+  if (word == "newest") return DrainRule{};
+  if (word.starts_with(every)) {
+    const auto unit = arguments.with("--drain", {word.substr(every.size())}).number("--drain");
+    if (unit > 0U) return DrainRule{*unit};
+  }
+  fail(Errc::invalid, "--drain is all, newest or every:N with N of at least 1, not {}", quote(word));
 }
 
 void retain(const Arguments& arguments) {
   const std::optional<Retention> wanted = rule_of(arguments);
-  if (wanted && arguments.has("--all"))
-    fail(Errc::invalid, "--all contradicts --keep-last, --keep-every and --keep-within");
+  const std::optional<DrainRule> drain = drain_rule_of(arguments);
+  const bool all = arguments.has("--all");
+  if (all && (wanted || drain))
+    fail(Errc::invalid, "--all contradicts --keep-last, --keep-every, --keep-within and --drain");
   const Run run = connect(arguments).run(*arguments.text("RUN"));
-  const std::optional<Retention> rule = with_progress("asking", [&] {
-    if (!wanted && !arguments.has("--all")) return run.retention();
-    run.set_retention(wanted);
-    return wanted;
+  const commit::Rule stored = with_progress("asking", [&] {
+    if (wanted || all) run.set_retention(wanted);
+    if (arguments.has("--drain") || (all && run.drain_rule())) run.set_drain_rule(drain);
+    return stored_rule(run);
   });
   if (wanted) tell_spared(run, *wanted);
 
-  if (arguments.has("--json")) return print_json(rule ? json_of_rule(*rule) : Json());
-  if (!rule) return print_line("keeps every version");
+  const std::optional<Retention>& rule = stored.keep;
+  if (arguments.has("--json")) return print_json(json_of_rule(stored));
+  if (stored.drain) print_line("drains {}, and may skip the others", commit::describe(*stored.drain));
+  if (!rule) return print_line("keeps every version{}", stored.drain ? " that is persisted" : "");
   if (rule->keep_last > 0) print_line("keeps the last {} fit versions", rule->keep_last);
   if (rule->keep_within > 0ms) print_line("keeps the versions of the last {}", format_age(rule->keep_within));
   if (rule->keep_every == 0) return;
-  const commit::Rule stored = stored_rule(run);
   if (stored.counts_steps) {
     print_line("keeps the steps that are multiples of {}; a version with no step counts by its ID",
                rule->keep_every);
@@ -117,14 +140,18 @@ Command prune_command() {
 
 Command retain_command() {
   return {"retain",
-          "Show or set the rule by which the cluster keeps pruning a run",
+          "Show or set the rules by which the cluster prunes and drains a run",
           {run_parameter,
            keep_last,
            keep_every,
            keep_within,
+           {"--drain WHICH",
+            "With newest, skip versions that are superseded before their upload begins; every:N "
+            "spares each Nth step; all ends that"},
            {"--all", "Keep every version from now on"},
            json_parameter},
-          {"cairn retain supernova --keep-last 3 --keep-every 100", "cairn retain supernova"},
+          {"cairn retain supernova --keep-last 3 --keep-every 100", "cairn retain supernova --drain newest",
+           "cairn retain supernova"},
           retain};
 }
 

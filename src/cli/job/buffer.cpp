@@ -36,7 +36,9 @@ Versions unpersisted(client::Session& session) {
   for (std::uint64_t order = 0;;) {
     const auto page = session.ask(query::Unpersisted{order}, {1s}).records;
     if (page.empty()) return versions;
-    for (const commit::Record& record : page) versions[record.run].insert(record.version);
+    for (const commit::Record& record : page) {
+      if (!record.is_aside()) versions[record.run].insert(record.version);
+    }
     order = page.back().order;
   }
 }

@@ -25,20 +25,27 @@ std::optional<Versions> find_losses(archive::Archive& archive, const archive::Pa
     std::ranges::move(commit::parse_log_payload(news->entry.payload).places, std::back_inserter(heard_of));
   std::set<TxnId> logged;
   Versions persisted;
+  std::map<std::string, VersionId> newest_persisted;
   for (const commit::Record& record : remains.archived) {
     logged.insert(record.txn);
-    if (incarnation_of(record.txn) == last)
-      persisted[std::string(commit::given_name(record.run))].insert(record.version);
+    if (incarnation_of(record.txn) != last) continue;
+    persisted[std::string(commit::given_name(record.run))].insert(record.version);
+    if (record.state == State::persisted && !remains.gap)
+      newest_persisted[record.run] = std::max(newest_persisted[record.run], record.version);
+    if (commit::is_grave(record.run)) newest_persisted.erase(std::string(commit::given_name(record.run)));
   }
+  // The log keeps a place for each that a later one has passed, unless the run's rule has set it aside.
   Versions lost;
   for (const commit::Record& record : heard_of) {
-    if (!logged.contains(record.txn)) lost[record.run].insert(record.version);
+    if (!logged.contains(record.txn) &&
+        (remains.places.contains(record.txn) || record.version >= newest_persisted[record.run]))
+      lost[record.run].insert(record.version);
   }
   // It is seconds older than the bulletin, but lists more.
   const archive::Counter counter =
       archive::read_counter(archive, last, patience).value_or(archive::Counter());
   for (const auto& [run, version] : counter.unpersisted) {
-    if (!persisted[run].contains(version)) lost[run].insert(version);
+    if (!persisted[run].contains(version) && version >= newest_persisted[run]) lost[run].insert(version);
   }
   return lost;
 }

@@ -74,4 +74,13 @@ std::optional<Retention> Run::retention() const {
   return handle_->context->ask(query::GetRule{name()}).rule.keep;
 }
 
+void Run::set_drain_rule(const std::optional<DrainRule>& rule) const {
+  handle_->context->ask(query::SetDrain{name(), rule});
+  handle_->context->session.confirm_logged("the rule", {.run = name()});
+}
+
+std::optional<DrainRule> Run::drain_rule() const {
+  return handle_->context->ask(query::GetRule{name()}).rule.drain;
+}
+
 }  // namespace cairn

@@ -43,3 +43,20 @@ cairn_code cairn_get_retention(const cairn_run* run, cairn_retention* rule, bool
       fail(Errc::not_found, "run {} has no retention rule", quote(of(run).name()));
   });
 }
+
+cairn_code cairn_set_drain_rule(const cairn_run* run, const cairn_drain_rule* rule) {
+  return guarded([&] {
+    std::optional<DrainRule> ours;
+    if (rule != nullptr) ours = {read_sized(rule, "cairn_drain_rule").every};
+    of(run).set_drain_rule(ours);
+  });
+}
+
+cairn_code cairn_get_drain_rule(const cairn_run* run, cairn_drain_rule* rule, bool* found) {
+  return guarded([&] {
+    const std::optional<DrainRule> set = of(run).drain_rule();
+    write_sized({0, set.value_or(DrainRule{}).every}, rule, "cairn_drain_rule");
+    if (!tell(found, set.has_value()))
+      fail(Errc::not_found, "run {} has no drain rule", quote(of(run).name()));
+  });
+}

@@ -19,6 +19,16 @@ cairn_code find_version(const cairn_run* run, uint64_t* id, bool* found, const c
   });
 }
 
+cairn_code persist_with(decltype(&Run::persist) call, const cairn_run* run, uint64_t id, int64_t limit_ms,
+                        bool* persisted) {
+  return guarded([&] {
+    if (!tell(persisted, (of(run).*call)(id, limit_from(limit_ms)))) {
+      fail(Errc::unavailable, "version {} of run {} was not persisted within {} ms", id,
+           quote(of(run).name()), limit_ms);
+    }
+  });
+}
+
 }  // namespace
 
 cairn_code cairn_open_run(const cairn_store* store, const char* name, cairn_run** run) {
@@ -91,12 +101,11 @@ cairn_code cairn_mark_pinned(const cairn_run* run, uint64_t id, bool pinned) {
 }
 
 cairn_code cairn_persist(const cairn_run* run, uint64_t id, int64_t limit_ms, bool* persisted) {
-  return guarded([&] {
-    if (!tell(persisted, of(run).persist(id, limit_from(limit_ms)))) {
-      fail(Errc::unavailable, "version {} of run {} was not persisted within {} ms", id,
-           quote(of(run).name()), limit_ms);
-    }
-  });
+  return persist_with(&Run::persist, run, id, limit_ms, persisted);
+}
+
+cairn_code cairn_persist_first(const cairn_run* run, uint64_t id, int64_t limit_ms, bool* persisted) {
+  return persist_with(&Run::persist_first, run, id, limit_ms, persisted);
 }
 
 cairn_code cairn_evict(const cairn_run* run, uint64_t id) {

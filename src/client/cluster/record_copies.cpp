@@ -51,7 +51,7 @@ void write_record_copies(archive::Archive& archive, Incarnation incarnation,
   std::ranges::copy_if(payload.records, std::back_inserter(fresh), [&](const commit::Record& record) {
     // A sweep may be deleting the copy of one that is buried.
     return record.state == State::persisted ||
-           (record.state == State::pruned && !commit::is_grave(record.run));
+           (record.state == State::pruned && !record.skipped() && !commit::is_grave(record.run));
   });
   std::mutex mutex;
   Status unwritten;

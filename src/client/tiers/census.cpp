@@ -12,7 +12,7 @@ constexpr unsigned versions_at_once = 16;
 
 bool sums_agree(std::uint64_t written, std::uint64_t held) { return written != 0 && written == held; }
 
-bool is_pruned(const commit::Record& record) { return record.state == State::pruned; }
+bool is_pruned(const commit::Record& record) { return record.state == State::pruned && !record.skipped(); }
 
 // Throws NotFound for a segment that is not in the buffer, and Unavailable if that is not certain.
 void demand_readable(const std::vector<Survey::Finding>& findings) {

@@ -6,7 +6,7 @@
 namespace cairn::client {
 
 /// As Run::persist.
-bool persist(Context& context, commit::Record record, Millis limit);
+bool persist(Context& context, commit::Record record, Millis limit, bool first);
 /// Has the archive checked for the version that a plan to delete falls back on, with the plan's `reads_from`.
 /// Returns false if that proves lost, so a new plan is needed. Throws Unavailable, beginning with `refusal`,
 /// if the archive does not say.

@@ -9,7 +9,7 @@ constexpr std::size_t most_subjects = 4096;
 template <class Question>
 std::optional<std::string> subject_of(const Ledger& ledger, const Question& question) {
   using namespace query;
-  if constexpr (among<Question, Prune, Remove, SetRule>) {
+  if constexpr (among<Question, Prune, Remove, SetRule, SetDrain>) {
     return question.run;
   } else if constexpr (among<Question, SetQuota>) {
     return question.quota.prefix;

@@ -21,6 +21,13 @@ void CoordinatorState::announce(const Record& record) {
   }
 }
 
+void CoordinatorState::set_passage(TxnId txn, Passage passage) {
+  Record record = ledger.at(txn);
+  const Passage before = std::exchange(record.passage, passage);
+  if (before == passage) return;
+  before == Passage::aside || passage == Passage::aside ? announce(record) : ledger.save(record);
+}
+
 std::optional<Fate> CoordinatorState::fate_of(TxnId txn) const {
   const Record* record = ledger.find(txn);
   if (record == nullptr) {
@@ -33,7 +40,8 @@ std::optional<Fate> CoordinatorState::fate_of(TxnId txn) const {
   const std::vector<const Record*> heirs = outliving(ledger, *record);
   if (std::ranges::count(heirs, State::committed, &Record::state) > 0) return std::nullopt;
   return Fate{txn,
-              record->state == State::persisted || record->state == State::pruned || !heirs.empty(),
+              record->state == State::persisted || (record->state == State::pruned && !record->skipped()) ||
+                  !heirs.empty(),
               record->order,
               record->base || ledger.run(record->run).heirs.contains(txn),
               settings.incarnation,

@@ -1,6 +1,7 @@
 #include "commit/drain/version_drains.hpp"
 
 #include "commit/drain/drain_lanes.hpp"
+#include "commit/drain/hurry.hpp"
 #include "commit/drain/overtaking.hpp"
 #include "commit/protocol/timing.hpp"
 #include "commit/room/archive_loss.hpp"
@@ -42,7 +43,7 @@ std::vector<const Record*> VersionDrains::next_to_drain(const std::set<TxnId>& d
     if (phase_of(txn) < Phase::unchecked && !deferred.contains(txn)) next.push_back(&ledger.at(txn));
     if (next.size() > most) break;
   }
-  if (!deferred.empty() || next.size() + count_drained() == ledger.unpersisted().size()) return next;
+  if (next.size() <= most) return next;
   std::map<std::uint64_t, const Record*> later;
   const auto add = [&](TxnId txn) {
     if (const Record& record = ledger.at(txn); record.order > next.back()->order)
@@ -53,7 +54,10 @@ std::vector<const Record*> VersionDrains::next_to_drain(const std::set<TxnId>& d
   }
   std::map<Ledger::Run::User, std::size_t> runs;
   for (const auto& [run, txns] : ledger.unpersisted_by_run()) {
-    const TxnId oldest = txns.begin()->second;
+    const auto turn =
+        std::ranges::find_if(txns, [&](const auto& one) { return !deferred.contains(one.second); });
+    if (turn == txns.end()) continue;
+    const TxnId oldest = turn->second;
     const Phase phase = phase_of(oldest);
     if (phase == Phase::held || phase == Phase::uploading) continue;
     if (++runs[ledger.run(run).user()] <= most_passed_over && phase == Phase::waiting) add(oldest);
@@ -66,12 +70,13 @@ void VersionDrains::advance(bool repairing, bool archive_answers) {
   const Ledger& ledger = state_.ledger;
   std::erase_if(drains_, [&](const auto& entry) { return ledger.at(entry.first).state != State::committed; });
   const std::set<TxnId> unread = unreadable(archive_answers);
-  // A chosen version that cannot be read must not keep the others from the archive.
-  const std::set<TxnId> deferred = unread.empty() ? hurry_.deferred(ledger) : std::set<TxnId>();
+  const std::set<TxnId> deferred = deferred_for_firsts(ledger, unread, state_.settings.of_job);
   for (auto& [txn, drain] : drains_) {
     if (drain.uploads && deferred.contains(txn)) drain.enter(Phase::waiting);
   }
-  giving_way_ = deferred.empty() ? giving_way(ledger, unread) : deferred;
+  std::set<TxnId> passed = unread;
+  passed.insert(deferred.begin(), deferred.end());
+  giving_way_ = giving_way(ledger, passed);
 
   // An archive that takes uploads only to reject them would keep the links full, just when the buffer has the
   // only copy.
@@ -79,11 +84,14 @@ void VersionDrains::advance(bool repairing, bool archive_answers) {
   LanePass lanes(meter_, std::bind_front(&VersionDrains::sent_beside, this), count_started(),
                  state_.roster.map().down_nodes().size());
   std::vector<const Record*> uploading;
+  std::set<std::string_view> busy;
   for (const Record* record : next_to_drain(deferred)) {
     const LanePass::Version version{record->run, ledger.run(record->run).user(), record->totals.stored_bytes};
     const bool started = phase_of(record->txn) != Phase::waiting;
+    // Once it has begun it takes room until it is persisted, and a newer one may commit in the meantime.
+    if (record->may_be_skipped() && busy.contains(record->run)) continue;
     const LanePass::Turn turn = lanes.turn_of(version, started);
-    if (turn == LanePass::Turn::waits) continue;
+    if (turn == LanePass::Turn::waits || (turn == LanePass::Turn::held && record->may_be_skipped())) continue;
     if (!started) start(*record, turn == LanePass::Turn::held ? Phase::held : Phase::uploading);
     Drain& drain = drains_.at(record->txn);
     Spread& uploads = drain.uploads.value();
@@ -94,6 +102,7 @@ void VersionDrains::advance(bool repairing, bool archive_answers) {
       meter_.settle(version.bytes);
     } else if (!unread.contains(record->txn) && !giving_way_.contains(record->txn)) {
       const bool held = drain.phase == Phase::held;
+      if (version.is_small() || uploads.fails() || !uploads.all_started()) busy.insert(record->run);
       if (!held && !uploads.fails()) uploading.push_back(record);
       lanes.occupy(version, {held, uploads.fails(), uploads.keeps_failing(), uploads.all_started(),
                              uploads.mostly_done()});
@@ -114,7 +123,9 @@ std::uint64_t VersionDrains::sent_beside(std::string_view run, std::uint64_t byt
 }
 
 void VersionDrains::start(const Record& record, Phase phase) {
-  const bool fresh = !drains_.contains(record.txn) && record.order > inherited_up_to_;
+  const bool fresh = !may_have_begun(record);
+  // No node hears of the tasks before the catalog has this.
+  if (record.may_be_skipped()) state_.set_passage(record.txn, Passage::due);
   Drain& drain = drains_[record.txn];
   using Tried = std::set<std::pair<std::uint32_t, std::uint32_t>>;
   const auto make = [this, &drain, txn = record.txn, fresh, doubted = false,

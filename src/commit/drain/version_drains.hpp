@@ -6,7 +6,6 @@
 #include "commit/core/drain_meter.hpp"
 #include "commit/core/state.hpp"
 #include "commit/drain/drain_pauses.hpp"
-#include "commit/drain/hurry.hpp"
 #include "commit/drain/pack_audit.hpp"
 
 namespace cairn::commit {
@@ -21,7 +20,10 @@ class VersionDrains {
   /// Has what they borrow checked. Call it after the audit has advanced.
   void check_borrowed();
   void stop();
-  void hurry(bool last) { hurry_.choose(state_.ledger, last); }
+  /// Whether this term or an earlier one may have started to upload it.
+  bool may_have_begun(const Record& record) const {
+    return drains_.contains(record.txn) || record.order <= inherited_up_to_;
+  }
 
   /// Up to `most` versions for the log's next entry, each run's in order. One that `may_enter` refuses holds
   /// up the rest of its run.
@@ -74,7 +76,6 @@ class VersionDrains {
   std::map<TxnId, Drain> drains_;  ///< The unpersisted versions that have had a turn in this term.
   std::uint64_t inherited_up_to_ = state_.ledger.last_order();  ///< Earlier terms committed these.
   std::set<TxnId> giving_way_;  ///< See overtaking.hpp. Some may have had no turn.
-  Hurry hurry_;
   DrainPauses pauses_{state_};
 };
 

@@ -42,7 +42,7 @@ bool awaits_archive(const Query& query) {
         return asks_for_newest<Question> ||
                among<Question, query::AtStep, query::NextId, query::Runs, query::Mark, query::Lose,
                      query::Abort, query::PlanPrune, query::Prune, query::PlanRemove, query::Remove,
-                     query::GetRule, query::SetRule>;
+                     query::GetRule, query::SetRule, query::SetDrain>;
       },
       query);
 }

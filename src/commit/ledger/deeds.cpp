@@ -47,7 +47,9 @@ std::vector<Deed> deeds_of(const Ledger& ledger, const std::string& name) {
   for (const auto& [version, txns] : run.attempts | std::views::reverse | std::views::take(Deed::most_kept)) {
     const Record* record = committed_as(ledger, run, version);
     if (record == nullptr) continue;
-    if (record->expired > 0ms) deeds.push_back({"pruned", version, "by the run's rule", {}, record->expired});
+    if (record->expired > 0ms)
+      deeds.push_back(
+          {record->skipped() ? "skipped" : "pruned", version, "by the run's rule", {}, record->expired});
     deeds.push_back(saving_of(*record));
   }
   std::ranges::reverse(deeds);

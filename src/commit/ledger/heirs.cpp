@@ -18,7 +18,8 @@ std::vector<const Record*> outliving(const Ledger& ledger, const Record& lost) {
   std::vector<const Record*> heirs;
   if (lost.state != State::lost) return heirs;
   for (const TxnId txn : with_heirs(ledger, lost)) {
-    if (const Record& heir = ledger.at(txn); heir.readable() || heir.state == State::pruned)
+    if (const Record& heir = ledger.at(txn);
+        heir.readable() || (heir.state == State::pruned && !heir.skipped()))
       heirs.push_back(&heir);
   }
   return heirs;

@@ -6,7 +6,7 @@
 namespace cairn::commit {
 
 /// The base of a version that a writer opens with WriteOptions::reuse: its job's last, unless that may be
-/// unsound or ends a row of as many as are allowed.
+/// unsound or ends a row of as many as are allowed. A loan would also keep the drain from skipping it.
 inline std::optional<Base> choose_lender(const Ledger& ledger, const Report& report) {
   const auto& readable = ledger.run(report.run).readable;
   if (readable.empty()) return std::nullopt;
@@ -17,7 +17,7 @@ inline std::optional<Base> choose_lender(const Ledger& ledger, const Report& rep
     if (const auto& base = ledger.at(txn).base) depth = std::max(depth, base->lenders);
   }
   if (depth >= report.writing->options.reuse || last.job != report.job || last.unfit || last.loss ||
-      last.inherits())
+      last.inherits() || last.may_be_skipped())
     return std::nullopt;
   return Base{last.version, last.txn, depth + 1};
 }

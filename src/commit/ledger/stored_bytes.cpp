@@ -71,7 +71,7 @@ bool may_have_data_of(const Record& record, VersionId writer) {
 std::uint64_t own_archive_bytes(const Record& record) {
   const bool lost = record.state == State::persisted && record.loss &&
                     record.loss->outlook == ArchiveLoss::Outlook::unreadable;
-  return lost ? 0 : record.totals.stored_bytes;
+  return lost || record.is_aside() ? 0 : record.totals.stored_bytes;
 }
 
 Usage committed_usage(const Ledger& ledger, const Ledger::Run& run) {

@@ -14,6 +14,11 @@ std::string explain(const ArchiveLoss& loss) {
                                                       : "the buffer lacks too");
 }
 
+bool Record::is_multiple_of(std::uint64_t unit) const {
+  const auto bits = step ? static_cast<std::uint64_t>(*step) : version;
+  return unit > 0 && (step && *step < 0 ? 0 - bits : bits) % unit == 0;
+}
+
 VersionInfo describe(const Record& record) {
   const bool has_loss = record.readable() && record.loss;
   const bool unreadable = has_loss && record.loss->outlook == ArchiveLoss::Outlook::unreadable;
@@ -30,7 +35,10 @@ VersionInfo describe(const Record& record) {
           .job = record.job,
           .attempt = record.attempt,
           .attributes = record.attributes.unpack(),
-          .reason = has_loss ? explain(*record.loss) : record.ending.message,
+          .reason = has_loss            ? explain(*record.loss)
+                    : record.skipped()  ? "skipped by the run's rule"
+                    : record.is_aside() ? "superseded, and to be skipped once its room is needed"
+                                        : record.ending.message,
           .step = record.step,
           .time = record.time,
           .base = record.named_base(),
@@ -43,11 +51,16 @@ std::string name_of(const Record& record) {
   return fmt::format("version {} of run {}", record.version, quote(given_name(record.run)));
 }
 
+Status why_pruned(const Record& record, std::string_view hint) {
+  return failure(Errc::not_found, "{} has been {}{}", name_of(record),
+                 record.skipped() ? "skipped by the run's drain rule, and pruned" : "pruned", hint);
+}
+
 void check(const Record& record) {
   if (record.txn == TxnId::none || record.state > State::pruned || record.state == State::finished ||
       (record.state == State::open && record.ranks == 0) ||
       ((record.readable() || record.state == State::pruned) && !record.root.valid()) ||
-      (record.swept && record.state != State::pruned) ||
+      record.passage > Passage::first || (record.swept && record.state != State::pruned) ||
       (record.base && record.base->version >= record.version) || record.parent >= record.version ||
       (record.fork &&
        (record.fork->version > record.version || record.fork->parent >= record.fork->version))) {

@@ -19,7 +19,7 @@ void keep_last(const Ledger& ledger, const Ledger::Run& run, std::uint64_t count
                const std::function<bool(VersionId)>& among, std::set<VersionId>& kept);
 /// Why no prune may take that readable version, if none may.
 std::optional<std::string> why_spared(const Ledger& ledger, const Record& record);
-/// For a persisted version. It asks nothing more. `expired` is as in the record.
+/// For a version that is persisted or set aside. It asks nothing more. `expired` is as in the record.
 void prune(CoordinatorState& state, const std::string& run, VersionId version, Millis expired = 0ms);
 
 constexpr std::size_t most_stand_ins_named = 64;

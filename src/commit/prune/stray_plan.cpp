@@ -15,6 +15,7 @@ Patch ended_with(const Ledger& ledger, TxnId txn) {
   // A missing record proves nothing.
   const Record* record = ledger.find(txn);
   if (record == nullptr) return {};
+  if (record->skipped()) return record->gone_for_good() ? Patch{{txn}} : Patch{};
   if (record->swept) return patch_of(ledger, *record);
   // Only a prune deletes, so what a lost version had uploaded stays until one has passed it.
   const bool passed = record->version < ledger.run(record->run).highest_swept || is_grave(record->run);
@@ -28,7 +29,7 @@ const Record* sweep_after_lost_drain(const CoordinatorState& state, TxnId lost) 
   if (!state.ledger.cluster().lost_drains.contains(lost) || !state.roster.map().down_nodes().empty())
     return nullptr;
   for (const auto& [txn, record] : state.ledger.records()) {
-    if (record.swept && incarnation_of(txn) > incarnation_of(lost)) return &record;
+    if (record.swept && !record.skipped() && incarnation_of(txn) > incarnation_of(lost)) return &record;
   }
   return nullptr;
 }

@@ -36,6 +36,7 @@ Patch patch_of(const Ledger& ledger, const Record& pruned) {
     const auto [first, end] = ledger.run(ledger.at(ended[next]).run).heirs.equal_range(ended[next]);
     for (auto entry = first; entry != end; ++entry) {
       const Record& heir = ledger.at(entry->second);
+      if (heir.skipped()) continue;
       if (heir.gone_for_good() || heir.state == State::lost) ended.push_back(heir.txn);
       if (heir.gone_for_good()) {
         patch.pruned.push_back(heir.txn);

@@ -65,7 +65,7 @@ void RepairPlan::observe() {
   // A repair under way may have counted shards that are now gone, so it starts again. Its work is kept.
   running_.clear();
   // The newest go first: a restart needs them, and the drain reaches them last.
-  for (const auto& [order, txn] : state_.ledger.unpersisted() | std::views::reverse) doubt(txn);
+  for (const auto& [order, txn] : state_.ledger.committed() | std::views::reverse) doubt(txn);
   for (const TxnId txn : kept_) doubt(txn);
 }
 
@@ -193,6 +193,14 @@ void RepairPlan::advance(OpenVersions& versions) {
     crowded_.erase(txn);
     if (std::ranges::any_of(holdings, std::bind_front(crowded, std::cref(state_.roster))))
       crowded_.insert(txn);
+    if (done && state_.ledger.at(txn).is_aside()) {
+      const auto may_return = [this](NodeId node) { return state_.ledger.members()[node].active(); };
+      const bool stuck =
+          whole ? crowded_.contains(txn) || state_.roster.any_leaving(holdings)
+                : due_[txn].surveyed && std::ranges::none_of(state_.roster.map().down_nodes(), may_return);
+      // Only its drain would ever end the trouble.
+      if (stuck) state_.set_passage(txn, Passage::due);
+    }
     const auto surveyed = done ? std::optional<std::uint32_t>(std::max(least, 0)) : std::nullopt;
     if (const Due& before = due_[txn]; surveyed != before.surveyed || trouble.code != before.trouble.code)
       state_.events.emplace_back(event::Repaired{state_.ledger.at(txn), surveyed, trouble.message, whole});

@@ -57,7 +57,7 @@ VersionId start_of_line(const Ledger& ledger, const Record& record) {
 std::vector<Span> kept_for_waiting_heirs(const Ledger& ledger) {
   std::vector<Span> spans;
   if (ledger.losses().empty()) return spans;
-  for (const auto& [order, txn] : ledger.unpersisted()) {
+  for (const auto& [order, txn] : ledger.committed()) {
     const Record& heir = ledger.at(txn);
     const Record* base = heir.base ? ledger.find(heir.base->txn) : nullptr;
     if (base == nullptr || !base->readable() || !base->loss) continue;

@@ -6,6 +6,7 @@ namespace cairn::commit {
 namespace {
 
 void lose(CoordinatorState& state, Record record, std::string_view reason) {
+  if (record.is_aside()) return skip(state, record);
   record.state = State::lost;
   record.ending =
       failure(Errc::lost, "{} is lost: {}", name_of(record), reason.substr(0, limits::reason_bytes));
@@ -26,6 +27,16 @@ void borrow_on(CoordinatorState& state, Record record, const Record& base) {
 
 }  // namespace
 
+void skip(CoordinatorState& state, Record record) {
+  require(record.may_be_skipped(), "no version is skipped whose upload may have begun");
+  record.state = State::pruned;
+  record.passage = Passage::aside;
+  record.swept = true;
+  record.expired = state.wall;
+  ++record.revision;
+  state.announce(record);
+}
+
 std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versions, TxnId txn,
                                     std::string_view reason, const std::set<TxnId>& spared) {
   const Record& base = state.ledger.at(txn);
@@ -35,7 +46,7 @@ std::vector<Record> lose_with_heirs(CoordinatorState& state, OpenVersions& versi
   std::vector<Record> lost;
   for (const TxnId one : std::views::reverse(line)) {
     const Record& record = state.ledger.at(one);
-    if (spared.contains(one) && record.readable()) {
+    if (spared.contains(one) && record.readable() && !record.is_aside()) {
       borrow_on(state, record, base);
       continue;
     }

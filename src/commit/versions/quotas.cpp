@@ -60,9 +60,7 @@ double stored_if_whole(const Ledger& ledger, const Record& version) {
 bool counts_versions(const Ledger::Run& run) { return run.rule.keep && run.rule.keep->keep_within == 0ms; }
 
 bool stays(const Rule& rule, const Record& record) {
-  const std::uint64_t unit = rule.keep->keep_every;
-  return record.pinned || record.version <= rule.spared_up_to ||
-         (unit > 0 && (record.step ? static_cast<std::uint64_t>(*record.step) : record.version) % unit == 0);
+  return record.pinned || record.version <= rule.spared_up_to || record.is_multiple_of(rule.keep->keep_every);
 }
 
 // A prefix may be for runs that are yet to come, but a slip must not leave the runs that it meant unlimited.

@@ -222,7 +222,11 @@ void lose_unreadable(Resources& node, const std::set<NodeId>& stopped, bool disk
   }
   // An heir may be mended as soon as its base is given up.
   for (const format::SegmentRef& segment : needed) remnants.keep(segment);
-  for (const commit::Record& record : std::views::reverse(unpersisted)) {
+  // One that is set aside goes first, as the loss of what has superseded it would make it count again.
+  std::vector<commit::Record> in_turn = unpersisted;
+  std::ranges::sort(in_turn, {},
+                    [](const commit::Record& one) { return std::pair(one.is_aside(), one.order); });
+  for (const commit::Record& record : std::views::reverse(in_turn)) {
     if (!unreadable.contains(record.txn)) continue;
     const query::Lose lose{
         record.txn, "more nodes failed than its parity covers before it, or what it inherits, was persisted",

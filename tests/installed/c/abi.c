@@ -122,6 +122,9 @@ _Static_assert(AT(struct_size, 0, 8) && AT(keep_last, 8, 8) && AT(keep_every, 16
                    AT(keep_within_ms, 24, 8),
                "");
 #undef T
+#define T cairn_drain_rule
+_Static_assert(AT(struct_size, 0, 8) && AT(every, 8, 8), "");
+#undef T
 #define T cairn_prune_report
 _Static_assert(AT(pruned_count, 0, 8) && AT(pruned, 8, 8) && AT(spared_count, 16, 8) && AT(spared, 24, 8) &&
                    AT(spared_reasons, 32, 8),
@@ -261,6 +264,9 @@ cairn_code cairn_at_step(const cairn_run*, int64_t, uint64_t*, bool*);
 cairn_code cairn_prune(const cairn_run*, const cairn_retention*, bool, const cairn_prune_report**);
 cairn_code cairn_set_retention(const cairn_run*, const cairn_retention*);
 cairn_code cairn_get_retention(const cairn_run*, cairn_retention*, bool*);
+cairn_code cairn_set_drain_rule(const cairn_run*, const cairn_drain_rule*);
+cairn_code cairn_get_drain_rule(const cairn_run*, cairn_drain_rule*, bool*);
+cairn_code cairn_persist_first(const cairn_run*, uint64_t, int64_t, bool*);
 cairn_code cairn_advise(const cairn_run*, uint64_t, cairn_advice*);
 cairn_code cairn_list_runs(const cairn_store*, const cairn_name_list**);
 cairn_code cairn_status(const cairn_store*, const cairn_cluster_status**);

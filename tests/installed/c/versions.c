@@ -163,6 +163,14 @@ static void pruning(const cairn_run* run) {
   OK(cairn_set_retention(run, NULL));
   FAILS(cairn_get_retention(run, &rule, NULL), CAIRN_NOT_FOUND, "no retention");
 
+  cairn_drain_rule drain = {sizeof drain};
+  OK(cairn_set_drain_rule(run, &(cairn_drain_rule){sizeof drain, 7}));
+  OK(cairn_get_drain_rule(run, &drain, NULL));
+  CHECK(drain.every == 7);
+  OK(cairn_set_drain_rule(run, NULL));
+  FAILS(cairn_get_drain_rule(run, &drain, NULL), CAIRN_NOT_FOUND, "no drain rule");
+  FAILS(cairn_persist_first(run, 999, 0, NULL), CAIRN_NOT_FOUND, "999");
+
   cairn_advice advice = {sizeof advice};
   CHECK(cairn_advise(run, 1000, &advice) == CAIRN_OK && advice.fits);
   CHECK(cairn_advise(run, UINT64_C(1) << 50, &advice) == CAIRN_OK && !advice.fits && advice.wait_ms == -1);

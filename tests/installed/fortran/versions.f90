@@ -193,6 +193,18 @@ contains
     call cairn_set_retention(run)
     call cairn_get_retention(run, last, every)
     call check(last == 0 .and. every == 0, 'no rule')
+    block
+      logical :: skips
+
+      call cairn_set_drain_rule(run, .true., every=7)
+      call cairn_get_drain_rule(run, skips, every)
+      call check(skips .and. every == 7, 'a drain rule')
+      call cairn_set_drain_rule(run, .false.)
+      call cairn_get_drain_rule(run, skips)
+      call check(.not. skips, 'no drain rule')
+    end block
+    call cairn_persist(run, 999, first=.true., stat=stat, errmsg=message)
+    call failed(cairn_not_found, '999')
     call cairn_advise(run, 1000, advice)
     call check(advice%fits, 'a small version')
     call cairn_advise(run, 2_int64**50, advice)

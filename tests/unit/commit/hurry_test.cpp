@@ -16,11 +16,10 @@ std::set<TxnId> deferred_for_last(const Attributes& attributes) {
   for (VersionId version = 1; version <= 4; ++version) {
     Record record{txn_of(version), "run", version, "job", 0, 1, State::committed, ledger.next_order()};
     if (version == 4) record.attributes = PackedAttributes(attributes);
+    if (version == 4) record.passage = Passage::first;
     ledger.save(record);
   }
-  Hurry hurry;
-  hurry.choose(ledger, true);
-  return hurry.deferred(ledger);
+  return deferred_for_firsts(ledger, {}, true);
 }
 
 TEST(Hurry, ARestartPointPassesNoVersionWhoseFilesItNeeds) {
