@@ -75,6 +75,9 @@ struct ShardId {
   auto operator<=>(const ShardId&) const = default;
 };
 
+/// A smaller shard waits in no line, and stays in its own slot.
+constexpr std::uint32_t least_detour_bytes = 16 * KiB;
+
 /// All that is needed to find a segment in either tier.
 struct SegmentRef {
   SegmentId id;
@@ -98,6 +101,8 @@ struct SegmentRef {
     }
     return std::countr_zero(rest);
   }
+  /// Whether a shard may lie in a *spare*, which is any other slot of the group, in place of its own.
+  constexpr bool has_spares() const { return shard_bytes() >= least_detour_bytes; }
   /// A shard's bytes depend only on its segment, its number and k. The names of a segment that was placed
   /// anew include k, so shards of any two placements have the same name only if they have the same bytes.
   constexpr ShardId shard(std::uint32_t number) const {

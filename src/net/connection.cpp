@@ -211,7 +211,8 @@ void Connection::release_body() {
   // The server times its link by the body's first byte, so it must know how much of that was this process.
   loop_->post([self = shared_from_this(), asked = plain_->arrival()] {
     if (!self->outbox_.offering()) return;
-    self->outbox_.release(std::chrono::floor<std::chrono::microseconds>(Clock::now() - asked));
+    const auto held = std::chrono::floor<std::chrono::microseconds>(Clock::now() - asked);
+    if (const auto passed = self->outbox_.release(held)) self->on_passed(*passed);
     self->flush();
   });
 }

@@ -37,10 +37,10 @@ Message parse(const Incoming& in) {
   return std::move(message.value());
 }
 
+/// Sends a request that has been packed.
 template <class Request>
-std::uint64_t call(Channel& channel, const Request& request, Millis timeout, Callback<ReplyOf<Request>> done,
-                   std::vector<Buffer> body = {}, Buffer reply_place = {}) {
-  Outgoing message = pack(request, std::move(body), std::move(reply_place));
+std::uint64_t call_packed(Channel& channel, Outgoing message, Millis timeout,
+                          Callback<ReplyOf<Request>> done) {
   message.withdrawable = std::is_same_v<ReplyOf<Request>, Buffer>;
   return channel.call(std::move(message), timeout, [done = std::move(done)](Result<Incoming> got) {
     if (!got.ok()) return done(got.failure());
@@ -50,6 +50,13 @@ std::uint64_t call(Channel& channel, const Request& request, Millis timeout, Cal
       done(attempt([&] { return serial::decode<ReplyOf<Request>>(got.value().head); }));
     }
   });
+}
+
+template <class Request>
+std::uint64_t call(Channel& channel, const Request& request, Millis timeout, Callback<ReplyOf<Request>> done,
+                   std::vector<Buffer> body = {}, Buffer reply_place = {}) {
+  return call_packed<Request>(channel, pack(request, std::move(body), std::move(reply_place)), timeout,
+                              std::move(done));
 }
 
 /// Starts a call whose result a thread outside the network will wait for.

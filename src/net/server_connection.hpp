@@ -103,7 +103,7 @@ class ServerConnection final : public Connection {
   using Use = void (ServerConnection::*)(std::shared_ptr<Window::Turn>);
 
   /// `use` gets no turn if the client has meanwhile gone silent or begun to lag, and must then ask again.
-  void ask_for_turn(Window& window, std::size_t bytes, Priority priority, Use use);
+  void ask_for_turn(Window& window, std::size_t bytes, Priority priority, Use use, bool urgent = false);
   bool lagging() const { return server_->lapses.lagging(handle_->client()); }
   bool absent() const { return presence_.absent(loop()->awake()); }
 
@@ -164,12 +164,12 @@ class ServerConnection final : public Connection {
   Budget::Share head_share_;  ///< Of the message being read.
   Headway head_;
 
-  struct Offer {
+  struct Offered {
     std::size_t bytes;
     Priority priority;
     bool queued = false;
   };
-  std::optional<Offer> offer_;       ///< A paced body that has no turn yet.
+  std::optional<Offered> offer_;     ///< A paced body that has no turn yet.
   std::optional<Millis> queued_at_;  ///< While a paced body waits for its turn and its memory.
   std::optional<Instant> invited_;   ///< From then until its first byte.
   std::optional<std::chrono::microseconds> body_trip_;  ///< That time, until the client has told its part.

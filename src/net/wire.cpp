@@ -16,7 +16,8 @@ constexpr double largest_lag_root = 31;
 
 struct Layout {
   std::array<char, 4> magic;
-  Kind kind;
+  Kind kind : 6;
+  Offer offer : 2;
   std::uint8_t pace : 3;
   std::uint8_t lag : 5;
   std::uint16_t type;
@@ -50,6 +51,7 @@ HeaderBytes encode_header(const Header& header) {
   Layout layout{
       .magic = magic,
       .kind = header.kind,
+      .offer = header.offer,
       .pace = static_cast<std::uint8_t>(header.priority),
       .lag = static_cast<std::uint8_t>(std::min(std::sqrt(header.lag / lag_unit), largest_lag_root)),
       .type = header.type,
@@ -68,9 +70,13 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
   if (layout.kind < Kind::handshake || layout.kind > Kind::withdraw)
     fail(Errc::invalid, "a message is of an unknown kind");
   const auto priority = static_cast<Priority>(layout.pace);
-  if (priority > last_priority) fail(Errc::invalid, "a message is of an unknown class");
+  const auto offer = layout.offer;
+  if (priority > last_priority || offer > Offer::urgent)
+    fail(Errc::invalid, "a message is of an unknown class");
   if (priority != Priority::small_read && (layout.body_bytes == 0 || !may_be_paced(layout.kind)))
     fail(Errc::invalid, "only the body of a call or a reply can be paced");
+  if (offer != Offer::firm && (priority == Priority::small_read || layout.kind != Kind::call))
+    fail(Errc::invalid, "only the paced body of a call can be passed");
   if (const Status sizes = check_sizes(layout.head_bytes, layout.body_bytes); !sizes.ok()) raise(sizes);
   if (layout.body_bytes != 0 && !may_have_body(layout.kind))
     fail(Errc::invalid, "a message of kind {} cannot have a body", static_cast<int>(layout.kind));
@@ -79,8 +85,15 @@ Header parse_header(const HeaderBytes& bytes, bool trusted) {
   if (!trusted && layout.head_bytes > stranger_head_bytes)
     fail(Errc::invalid, "a handshake of {} bytes is over the limit of {}", layout.head_bytes,
          stranger_head_bytes);
-  return {layout.kind,       layout.type,          layout.call, layout.head_bytes,
-          layout.body_bytes, layout.head_checksum, priority,    layout.lag * layout.lag * lag_unit};
+  return {layout.kind,
+          layout.type,
+          layout.call,
+          layout.head_bytes,
+          layout.body_bytes,
+          layout.head_checksum,
+          priority,
+          layout.lag * layout.lag * lag_unit,
+          offer};
 }
 
 }  // namespace cairn::net

@@ -41,7 +41,6 @@ class Node {
   Membership config;             ///< Its copy of the file, which may be old.
   std::uint64_t sent_bytes = 0;  ///< To the archive.
   commit::SlowParts slow;
-  commit::Intake intake;
 
  private:
   struct Running {

@@ -24,7 +24,9 @@ std::optional<SegmentNumber> Tiers::place(const commit::ClusterMap& map, TxnId t
   if (map.groups.empty()) return std::nullopt;
   Random& random = world_.random;
   const std::uint16_t group = random.below(map.groups.size());
-  const commit::StripeChoice choice(map, map.groups[group], [](NodeId) { return true; });
+  commit::StripeChoice choice(
+      map, map.groups[group], [&](NodeId node) { return map.write_weight(node); }, map.tight);
+  if (choice.width() == 0) choice = {map, map.groups[group]};
   if (choice.width() == 0) return std::nullopt;
   const std::uint32_t wanted =
       length < world_.plan.segment_bytes / 2
@@ -33,7 +35,6 @@ std::optional<SegmentNumber> Tiers::place(const commit::ClusterMap& map, TxnId t
   const auto placement = format::Placement::of(
       group, choice.draw(std::min(wanted, choice.width()), random.next()), map.protection());
   if (map.protection() != Protection{}) ++world_.counts["stripes with three parity shards"];
-  if (placement.shards() < std::min(wanted, choice.width())) ++world_.counts["stripes narrowed by reliefs"];
   const auto number = static_cast<SegmentNumber>(segments_.size());
   segments_.push_back({{{{.txn = txn, .number = number}}, length, placement}});
   for (const std::uint8_t slot : segments_.back().slots())

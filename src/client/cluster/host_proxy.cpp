@@ -82,21 +82,19 @@ HostProxy::HostProxy(Links& links, TxnId version, std::size_t memory_bytes) : li
       proxy_open_for, {.on_message = std::bind_front(&net::Router::route, router)}, {});
 }
 
-std::future<Result<Buffer>> HostProxy::start(NodeId node, const protocol::ReadShard& request, Wait wait,
-                                             Buffer reply_place, const std::stop_token& stop) {
-  const auto promise = std::make_shared<std::promise<Result<Buffer>>>();
-  auto reply = promise->get_future();
+void HostProxy::call(NodeId node, const protocol::ReadShard& request, Wait wait, Callback<Buffer> then,
+                     Buffer reply_place, const std::stop_token& stop) {
   const auto cancel = std::make_shared<net::CancelOnStop>();
-  const auto done = [promise, cancel, stop, broken = broken_, node, &times = links_.bulk_replies(),
+  const auto done = [then = std::move(then), cancel, stop, broken = broken_, node,
+                     &times = links_.bulk_replies(),
                      asked = links_.bulk_replies().began(node)](Result<Buffer> bytes) {
     times.ended(node, asked, bytes.ok());
     if (!bytes.ok() && !from_node(bytes.code()) && !stop.stop_requested()) *broken = true;
-    promise->set_value(std::move(bytes));
+    then(std::move(bytes));
   };
   cancel->arm(stop, channel_,
               net::call(*channel_, ReadByProxy{node, request, wait.silence}, wait.timeout, done, {},
                         std::move(reply_place)));
-  return reply;
 }
 
 }  // namespace cairn::client

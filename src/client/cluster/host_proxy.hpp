@@ -20,9 +20,9 @@ class HostProxy {
   /// False for good once the proxy has ended, or has been silent for seconds, and before a call fails of
   /// that.
   bool usable() const { return !*broken_; }
-  /// Like Links::start on the lane for bulk reads.
-  std::future<Result<Buffer>> start(NodeId node, const protocol::ReadShard& request, Wait wait,
-                                    Buffer reply_place, const std::stop_token& stop);
+  /// Like Links::call on the lane for bulk reads.
+  void call(NodeId node, const protocol::ReadShard& request, Wait wait, Callback<Buffer> then,
+            Buffer reply_place, const std::stop_token& stop);
 
  private:
   Links& links_;

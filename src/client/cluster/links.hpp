@@ -97,24 +97,31 @@ class Links {
     return promise->get_future();
   }
 
-  /// The same for a reply of `bytes` that is a node's work, which first takes a turn on our own link.
+  /// The same two for a reply of `bytes` that is a node's work, which first takes a turn on our own link.
   template <class Request>
-  std::future<Result<Buffer>> pull(NodeId node, const Request& request, std::size_t bytes, Wait wait,
-                                   const Buffer& reply_place = {}, const std::stop_token& stop = {}) {
-    auto promise = std::make_shared<std::promise<Result<Buffer>>>();
+  void call_in_turn(NodeId node, const Request& request, std::size_t bytes, Wait wait, Callback<Buffer> done,
+                    const Buffer& reply_place = {}, const std::stop_token& stop = {}) {
     channel(node, Lane::bulk_read);
     inflow_->acquire(bytes, request.priority, [=, this](std::shared_ptr<net::Window::Turn> turn) {
-      if (stop.stop_requested()) return promise->set_value(Status{Errc::unavailable, "it was cancelled"});
+      if (stop.stop_requested()) return done(Status{Errc::unavailable, "it was cancelled"});
       const auto end_turn = hold(std::move(turn));
       call(
           node, Lane::bulk_read, request, wait,
           [=](Result<Buffer> result) {
             end_turn();
-            promise->set_value(std::move(result));
+            done(std::move(result));
           },
           {}, reply_place, stop);
     });
     poll_inflow();
+  }
+  template <class Request>
+  std::future<Result<Buffer>> pull(NodeId node, const Request& request, std::size_t bytes, Wait wait,
+                                   const Buffer& reply_place = {}, const std::stop_token& stop = {}) {
+    auto promise = std::make_shared<std::promise<Result<Buffer>>>();
+    call_in_turn(
+        node, request, bytes, wait,
+        [promise](Result<Buffer> result) { promise->set_value(std::move(result)); }, reply_place, stop);
     return promise->get_future();
   }
   /// A node's server shares it, so that checkpoints pass its drain and repair.

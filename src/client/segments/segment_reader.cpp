@@ -261,7 +261,7 @@ Buffer SegmentReader::finish(Pending pending) {
     }
     Result<Buffer> archived = try_archive(pending, retry, round + (owner_failed ? 1 : 0));
     if (has_bytes(archived)) {
-      if (buffer_lacks_it && !pending.from_buffer->found_any()) set_evicted(txn, true);
+      if (pending.from_buffer && !pending.from_buffer->found_any()) set_evicted(txn, true);
       return archived.value();
     }
     if (surely_gone(buffered.code()) && surely_gone(archived.code())) {

@@ -25,7 +25,6 @@ class SegmentWriter {
     /// Picks the first placement group. Keeping it from version to version keeps the connections too.
     std::uint64_t spread = random_u64() >> 1;
     std::uint32_t ranks = 1;
-    bool hurried = false;  ///< See ShardSender.
   };
 
   SegmentWriter(Links& links, MemoryPool& memory, Setup setup);
@@ -57,6 +56,7 @@ class SegmentWriter {
   template <class Step>
   auto await_nodes(const Step& step);
 
+  Links& links_;
   MemoryPool& memory_;
   const MemoryPool::Account account_ = MemoryPool::open_account();
   const Setup setup_;

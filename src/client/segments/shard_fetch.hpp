@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/cluster/host_proxy.hpp"
+#include "client/segments/shard_search.hpp"
 
 namespace cairn::client {
 
@@ -19,9 +20,6 @@ struct FetchOptions {
 constexpr Lane lane_for(Priority priority) {
   return priority == Priority::small_read ? Lane::small : Lane::bulk_read;
 }
-
-/// Whether a failed read proves that the place has no good copy, so that asking again is of no use.
-constexpr bool surely_gone(Errc code) { return code == Errc::not_found || code == Errc::corrupt; }
 
 /// What a node replies to a ReadShard `with_checksum`.
 Buffer append_checksum(const Buffer& bytes);
@@ -57,13 +55,12 @@ class ShardFetch {
   /// To drop one spares its node the reply.
   struct Request {
     Span asked;
-    std::size_t holder = 0;          ///< Which of the slot's nodes is being tried.
     std::optional<Instant> offered;  ///< When it was sent, if its node may decline it.
     std::future<Result<Buffer>> reply;
     std::unique_ptr<std::stop_source, Withdraw> call;
     Buffer bytes;
-    Status doubt;    ///< From the holders so far.
-    Status failure;  ///< Once all have failed.
+    std::shared_ptr<const ShardSearch::Trail> trail;
+    Status failure;
 
     bool under_way() const { return reply.valid() && reply.wait_for(0ms) != std::future_status::ready; }
     /// Whether they have come. Any other reply that has come is lost.
@@ -91,13 +88,12 @@ class ShardFetch {
   /// Asks for whatever is still needed. False if that cannot be enough.
   bool plan();
   void ask(std::uint32_t index, Span span);
-  Request send(std::uint32_t index, Span span, std::size_t holder, const Buffer& place = {},
-               Millis only_if_within = 0ms);
+  Request send(std::uint32_t index, Span span, const Buffer& place = {}, Millis only_if_within = 0ms);
   NodeId holder_of(const Shard& shard) const;
   /// Gives up the wanted or awaited shards of such nodes, as far as parity allows. Returns whether it did.
   bool avoid_slow();
-  /// Takes the reply if it has come. After a failure, it asks the slot's next node.
-  void take_reply(std::uint32_t index, Request& request);
+  /// Takes the reply if it has come.
+  void take_reply(Request& request);
   /// Returns whether none was a failure.
   bool take_replies();
   /// What is missing or late.
@@ -118,6 +114,10 @@ class ShardFetch {
   Protection protection() const { return range_.segment.placement.protection(); }
   /// Makes the avoided shards a last resort. False if there are none.
   bool stop_avoiding();
+  /// The spares that may have a shard for which the search has failed.
+  std::set<NodeId> unheard_spares() const;
+  /// Searches again for such shards, also on spares that are thought to be down. False if it has done so.
+  bool try_all_spares();
   bool too_many_gone() const;
   Status explain() const;
 
@@ -132,6 +132,7 @@ class ShardFetch {
   commit::MapStamp steered_by_;
   bool redirected_ = false;
   bool last_resort_ = false;  ///< It needs the slow nodes too.
+  bool thorough_ = false;     ///< See search_shard.
   bool gave_up_ = false;      ///< A straggler that nothing could race. That is done only once.
 };
 

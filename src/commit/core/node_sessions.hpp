@@ -5,7 +5,8 @@
 
 #include "commit/core/node_use.hpp"
 #include "commit/core/reply_gate.hpp"
-#include "commit/core/shares.hpp"
+#include "commit/core/slow_nodes.hpp"
+#include "commit/core/thrift.hpp"
 #include "commit/core/update_queue.hpp"
 #include "commit/protocol/messages.hpp"
 
@@ -113,12 +114,9 @@ class NodeSessions {
   /// Chooses which nodes are set aside or get no new segments, by the latest reports. Begin each step with
   /// it.
   void choose_nodes();
-  /// Has wide stripes go without the coordinator's own node, as far as the room allows.
-  void relieve_coordinator() { shares_.relieve(map_.coordinator); }
+  void relieve_coordinator() { map_.busy_coordinator = true; }
   /// Call it before room is granted.
-  void weigh_slow_nodes(const Demand& demand) {
-    if (any_slow_ || !shares_.reliefs().empty()) weigh_pace_against_room(shares_.reliefs(), demand, map_);
-  }
+  void weigh_nodes(const Demand& demand) { thrift_.weigh(demand, shape(), map_); }
   /// Passes on every ruling that has news or answers a heartbeat.
   void send(ReplyGate& outbox, bool serving, const std::string& halted, Holdup holdup, Millis now);
 
@@ -167,10 +165,9 @@ class NodeSessions {
   Millis last_mended_{0};
   Millis fills_shared_{0};
   Paces usual_;
-  Shares shares_;
+  Thrift thrift_;
   Millis usual_at_{0};
   std::optional<Millis> usual_clock_;
-  bool any_slow_ = false;
   bool was_serving_ = false;
 };
 

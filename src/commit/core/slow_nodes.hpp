@@ -14,14 +14,4 @@ Paces usual_paces(const LiveFacts& nodes);
 /// Puts the nodes' verdicts in the map, for at most a third of them. More would leave too few for the work.
 void mark_slow_nodes(const LiveFacts& nodes, ClusterMap& map);
 
-struct Demand {
-  std::uint64_t all = 0;   ///< The room that is taken or asked for.
-  std::uint64_t open = 0;  ///< The part of that which no drain can free.
-  std::uint64_t limit = 0;
-};
-
-/// Has writers go around the slow nodes, and give others those `reliefs`, only while that costs little of the
-/// room.
-void weigh_pace_against_room(std::span<const std::uint8_t> reliefs, const Demand& demand, ClusterMap& map);
-
 }  // namespace cairn::commit

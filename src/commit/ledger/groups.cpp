@@ -277,9 +277,7 @@ class Regrouping {
   static std::ptrdiff_t slots_of(const Group& group, NodeId node) {
     return std::ranges::count_if(group, std::bind_front(holds, node));
   }
-  bool writable(const Group& group) const {
-    return StripeChoice(map_, group, [](NodeId) { return true; }).width() > 0;
-  }
+  bool writable(const Group& group) const { return StripeChoice(map_, group).width() > 0; }
   bool same_domain(NodeId a, NodeId b) const { return map_.domains.of(a) == map_.domains.of(b); }
   std::ptrdiff_t fellows(const Group& group, NodeId node) const {
     return std::ranges::count_if(

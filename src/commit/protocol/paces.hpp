@@ -17,12 +17,4 @@ struct WayPace {
 /// An idle way has none.
 using Paces = std::map<Way, WayPace>;
 
-/// What a node has taken from writers since it started.
-struct Intake {
-  std::uint64_t clock_ms = 0;
-  std::uint64_t shards = 0;
-  std::uint64_t bytes = 0;
-  std::uint64_t byte_ms = 0;  ///< The sum of each byte's time from its offer to its sync. It wraps around.
-};
-
 }  // namespace cairn::commit

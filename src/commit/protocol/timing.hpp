@@ -63,10 +63,6 @@ constexpr Millis longest_excused_look = 10s;
 
 constexpr Millis task_retry = 250ms;
 constexpr Millis repair_retry = 5s;
-/// So many ranks wait only briefly for a node that is late with their last shards. They go on sending those,
-/// which costs a fourteenth of a repair, so that waits for them. See journal/stragglers.md.
-constexpr std::uint32_t hurried_ranks = 256;
-constexpr Millis late_shards = 2s;
 constexpr Millis drain_gives_way = 60s;  ///< The longest that a share whose upload failed waits for repair.
 /// How long a starting cluster waits for an archive that hangs, as a directory can. Others answer or fail.
 constexpr Millis cold_archive_check = 60s;

@@ -108,9 +108,7 @@ std::optional<TxnId> RepairPlan::first_due() const {
 }
 
 void RepairPlan::add(TxnId txn) {
-  const bool still_coming =
-      state_.ledger.at(txn).ranks >= timing::hurried_ranks && state_.roster.map().down_nodes().empty();
-  due_[txn] = {.at = state_.now + (still_coming ? timing::late_shards : 0ms),
+  due_[txn] = {.at = state_.now,
                .spare = true,
                .last_spare = static_cast<std::uint32_t>(state_.roster.map().protection().margin())};
   line_up(txn);

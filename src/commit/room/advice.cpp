@@ -30,7 +30,7 @@ std::uint64_t whole(double bytes) { return static_cast<std::uint64_t>(std::min(b
 double parity_factor(const ClusterMap& map) {
   std::optional<std::size_t> narrowest;
   for (const Group& group : map.groups) {
-    const std::size_t width = StripeChoice(map, group, [](NodeId) { return true; }).width();
+    const std::size_t width = StripeChoice(map, group).width();
     if (width > 0) narrowest = std::min(width, narrowest.value_or(width));
   }
   const std::size_t width = narrowest.value_or(map.protection().narrowest());

@@ -1,5 +1,7 @@
 #include "commit/room/quota_room.hpp"
 
+#include "commit/protocol/stripes.hpp"
+
 #include "base/units.hpp"
 
 namespace cairn::commit {
@@ -26,8 +28,8 @@ Victim break_quota_deadlock(const CoordinatorState& state, const Line& line, con
 double narrowing(const NodeSessions& roster) {
   const ClusterMap& map = roster.map();
   const auto data_part = [&](const std::vector<NodeId>& nodes) {
-    return map.protection().data_part(
-        std::max(map.domains.striping(nodes).width, map.protection().narrowest()));
+    const std::uint32_t width = std::max(map.domains.striping(nodes).width, map.protection().narrowest());
+    return map.protection().data_part(width - spares_among(width, map.protection()));
   };
   std::vector<NodeId> nodes = active_nodes(map.members);
   std::erase_if(nodes, [&](NodeId node) { return map.avoided(node) && !roster.facts(node).out_of_space; });

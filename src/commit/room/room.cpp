@@ -373,7 +373,10 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
   while (!versions.all().empty()) {
     Line line = form_line(state, versions);
     const Room room = survey_room(state, versions);
-    state.roster.weigh_slow_nodes({room.used() + room.wanted, room.open + room.wanted, room.limit});
+    Demand demand{.open = room.open + room.wanted, .limit = room.limit};
+    for (const OpenVersion* version : line)
+      demand.foreseen = std::max(demand.foreseen, version->ranks.foreseen());
+    state.roster.weigh_nodes(demand);
     assess_surcharges(state, line);
     RoomAllocator rations(state, versions, line, room);
     rations.serve_all();

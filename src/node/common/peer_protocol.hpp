@@ -69,7 +69,6 @@ struct BuildRange {
   NodeId leader = 0;
   std::string enclosed;           ///< A run of the range's entries that are in none of the lists.
   std::string enclosed_prefixes;  ///< The erased prefixes among those of all ranges.
-  bool hurried = false;           ///< As the BuildTask is.
 };
 
 /// Tells the leader a range's links while its pages are still being stored. It may be lost.

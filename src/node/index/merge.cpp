@@ -40,7 +40,7 @@ protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
                           range.base ? base.scan(range.from, std::string(base_end)) : nullptr,
                           erased_prefixes(node, range));
   protocol::BuiltRange built;
-  PageWriter scratch(node, memory, range.txn, range.scratch_nonce, range.hurried, stop);
+  PageWriter scratch(node, memory, range.txn, range.scratch_nonce, stop);
   Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());
   format::TreeBuilder trees(range.txn, std::bind_front(&format::IndexBuilder::add, &pages.builder()));
   std::string key;

@@ -14,7 +14,7 @@ void connect_for_index(Resources& node);
 /// A link names its page's segment with its length, so each batch of pages is sealed as a segment at once.
 class PageWriter {
  public:
-  PageWriter(Resources& node, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce, bool hurried,
+  PageWriter(Resources& node, client::MemoryPool& memory, TxnId txn, std::uint32_t nonce,
              const std::stop_token& stop);
 
   format::PageSink sink();

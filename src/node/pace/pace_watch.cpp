@@ -69,19 +69,10 @@ void PaceWatch::look(commit::NodeFacts& facts) {
   facts.slow = slow_for(0ms);
   facts.slow.disk |= facts.disk_stalled;
   facts.slow.archive |= !archive_.fault().cause.empty();
-  facts.intake = intake();
 }
 
 std::uint64_t PaceWatch::slowest_transfer(Way way) {
   return is_archive(way) ? (way == Way::archive_read ? fetches_ : uploads_).slowest_bytes_per_s() : 0;
-}
-
-commit::Intake PaceWatch::intake() {
-  const store::DiskSet::Tally& puts = node_.store.tally();
-  const std::uint64_t clock_ms = (Clock::now() - started_) / 1ms;
-  const std::uint64_t waiting = node_.links().inflow()->backlog() + puts.waiting_bytes;
-  intake_ = {clock_ms, puts.shards, puts.bytes, intake_.byte_ms + waiting * (clock_ms - intake_.clock_ms)};
-  return intake_;
 }
 
 std::optional<PaceWatch::Ground> PaceWatch::ground_for_trial(Way way, Case& own) {

@@ -39,7 +39,6 @@ class PaceWatch {
   enum class Ground : std::uint8_t { behind, silent, was_slow };
 
   std::uint64_t slowest_transfer(Way way);
-  commit::Intake intake();
   std::optional<Ground> ground_for_trial(Way way, Case& own);
   /// Whether its other bytes may be what holds back the archive's, or those in the other direction.
   bool is_crowded(Way link, Millis time);
@@ -53,8 +52,6 @@ class PaceWatch {
   TransferWindow& uploads_;
   Trials trials_;
   mutable std::mutex mutex_;
-  const Instant started_ = Clock::now();
-  commit::Intake intake_;
   Instant next_look_;
   bool prepared_ = false;
   commit::Paces usual_;

@@ -11,15 +11,11 @@ constexpr client::Wait remnant_wait{.timeout = 60s};
 
 /// Empty if it has just proved to be damaged.
 Buffer read_held_shard(client::Links& links, const format::SegmentRef& segment, std::uint32_t number) {
-  const auto map = links.map();
   const protocol::ReadShard request{segment.shard(number), 0, segment.shard_bytes(), Priority::background};
-  Status doubt;
-  for (const NodeId holder : map->holders(segment, number)) {
-    Result<Buffer> shard = links.pull(holder, request, request.length, remnant_wait).get();
-    if (shard.ok() && shard.value().size() == request.length) return shard.value();
-    if (!shard.ok() && !client::surely_gone(shard.code())) doubt = shard.failure();
-  }
-  if (!doubt.ok()) fail(Errc::unavailable, "a shard that an heir may need cannot be read: {}", doubt.message);
+  Result<Buffer> shard = client::pull_shard(links, links.map(), segment, request, remnant_wait).finish();
+  if (shard.ok() && shard.value().size() == request.length) return shard.value();
+  if (!shard.ok() && !client::surely_gone(shard.code()))
+    fail(Errc::unavailable, "a shard that an heir may need cannot be read: {}", shard.failure().message);
   return {};
 }
 

@@ -159,8 +159,9 @@ bool ReadabilityCheck::find_unlisted(const format::SegmentRef& segment) {
     request.shards.push_back(segment.shard(index));
   query::Relist found{segment.placement.group_number()};
   auto replies = links_.ask_all(request, wait);
+  const std::vector<NodeId> spares = map->spare_holders(segment);
   for (NodeId node = 0; node < replies.size(); ++node) {
-    if (!replies[node].ok()) continue;
+    if (!replies[node].ok() || std::ranges::count(spares, node) > 0) continue;
     for (const std::uint32_t index : replies[node].value().held) {
       if (const auto listed = map->holders(segment, index);
           !listed.empty() && std::ranges::count(listed, node) == 0)

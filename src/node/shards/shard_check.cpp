@@ -4,6 +4,7 @@
 
 #include "client/cluster/verify_protocol.hpp"
 #include "client/segments/open_index.hpp"
+#include "client/segments/shard_search.hpp"
 #include "client/segments/shard_sender.hpp"
 #include "format/entry.hpp"
 #include "format/frame.hpp"
@@ -41,16 +42,16 @@ ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
   const auto map = links.map();
   if (map->groups.empty()) fail(Errc::unavailable, "this node does not yet know where shards are");
   const std::uint32_t length = segment.shard_bytes();
-  std::map<std::uint32_t, std::future<Result<Buffer>>> replies;
+  std::map<std::uint32_t, client::ShardSearch> searches;
   for (std::uint32_t index = 0; index < segment.placement.shards(); ++index) {
     const ReadShard request{segment.shard(index), 0, length, Priority::background, true};
-    if (const auto holders = map->holders(segment, index); !holders.empty())
-      replies[index] = links.pull(holders.front(), request, length, {});
+    searches[index] = client::pull_shard(links, map, segment, request, {});
   }
   ShardCounts counts;
   std::vector<Buffer> held(segment.placement.shards());
-  for (auto& [index, reply] : replies) {
-    Result<Buffer> shard = reply.get();
+  for (auto& [index, search] : searches) {
+    Result<Buffer> shard = search.finish();
+    if (!shard.ok() && map->holders(segment, index).empty()) continue;
     ++(shard.ok() ? counts.good : shard.code() == Errc::corrupt ? counts.bad : counts.missing);
     if (shard.code() == Errc::unavailable) counts.doubt = shard.failure();
     if (shard.ok()) held[index] = std::move(shard.value());
@@ -66,7 +67,7 @@ ShardCounts verify_shards(Resources& node, const VerifyShards& order) {
     --counts.good;
     ++counts.bad;
     if (!in_segment_table(node, order)) continue;
-    const NodeId holder = map->holders(segment, index).front();
+    const NodeId holder = searches.at(index).trail->holder;
     const Result<Done> replaced = links
                                       .start(holder, client::Lane::bulk_write, ReplaceShard{}, {},
                                              client::shard_record(segment, index, right[index]))

@@ -362,8 +362,8 @@ TEST_F(ProxiedFetch, OneNodeTakesOnlyItsPartOfTheProxysMemory) {
 
 TEST_F(ProxiedFetch, ThoseOfARankThatHasGoneAreWithdrawnAtTheNode) {
   replies[0] = Reply::none;
-  (void)proxy->start(0, {segment.shard(0), 0, shard_bytes, Priority::checkpoint},
-                     {.silence = 10 * net::test::long_wait}, {}, {});
+  proxy->call(0, {segment.shard(0), 0, shard_bytes, Priority::checkpoint},
+              {.silence = 10 * net::test::long_wait}, [](const Result<Buffer>&) {}, {}, {});
   const auto call = held[0].take();
   proxy.reset();
   EXPECT_TRUE(net::test::eventually([&] { return call.withdrawn.stop_requested(); }));

@@ -77,7 +77,7 @@ class LateShard : public testing::Test {
   const std::vector<Address> addresses = listen();
   Links links{network, addresses};
   const std::shared_ptr<ShardSender> sender = std::make_shared<ShardSender>(
-      links, ShardSender::Limits{.unavailable = 10 * net::test::long_wait, .may_move = true, .hurried = true},
+      links, ShardSender::Limits{.unavailable = 10 * net::test::long_wait, .may_move = true},
       std::make_shared<Gauge>(), nullptr);
 };
 

@@ -56,7 +56,7 @@ struct Cluster {
   }
 
   StripeChoice choice(std::size_t group) const {
-    return {map, map.groups[group], [](NodeId) { return true; }};
+    return {map, map.groups[group], [this](NodeId node) { return map.write_weight(node); }, true};
   }
 
   std::vector<NodeId> holders(std::size_t group, std::uint16_t slots) const {

@@ -109,7 +109,7 @@ TEST(ManyNodes, ACoordinatorThatIsShortOfCoresIsRelievedForItsTerm) {
     rig.settle();
     rig.report(1, writer_of(2, 2));
     rig.pass(200ms);
-    EXPECT_EQ(rig.relays[1].map().nodes[0].relief, short_of_cores ? 100 : 0);
+    EXPECT_EQ(rig.relays[1].map().write_weight(0), short_of_cores ? Weight::spare : Weight::full);
   }
 }
 

@@ -66,21 +66,6 @@ TEST_F(Gatherers, APortionThatKeepsFailingReachesEveryNode) {
   EXPECT_EQ(tried.size(), nodes);
 }
 
-TEST(LateShards, OnlyALargeJobsRepairWaitsForThem) {
-  for (const std::uint32_t ranks : {timing::hurried_ranks - 1, timing::hurried_ranks}) {
-    Rig rig;
-    for (std::uint32_t rank = 0; rank < ranks; ++rank) rig.report(0, writer_of(rank + 1, 1, rank, ranks));
-    rig.pass(200ms);
-    for (std::uint32_t rank = 0; rank < ranks; ++rank)
-      rig.report(0, finished(writer_of(rank + 1, 1, rank, ranks), Rig::nodes - 1));
-    rig.pass(timing::late_shards / 2);
-    EXPECT_EQ(rig.ask(query::Health{}).health.versions_awaiting_repair, ranks / timing::hurried_ranks);
-    EXPECT_EQ(rig.repairs == 0, ranks == timing::hurried_ranks);
-    rig.pass(timing::late_shards);
-    EXPECT_GT(rig.repairs, 0);
-  }
-}
-
 struct ManyRounds : Gatherers {
   ManyRounds() : Gatherers(GiB) {}
 };

@@ -40,7 +40,7 @@ TEST(SlowNodes, OneIsSparedOnlyWhileItsRoomIsNotNeeded) {
   rig.report(0, writer);
   rig.pass(200ms);
   writer.writing->txn = rig.verdicts.at(1).txn;
-  for (const auto& [wanted, spared] : {std::pair(400 * MiB, true), std::pair(600 * MiB, false)}) {
+  for (const auto& [wanted, spared] : {std::pair(250 * MiB, true), std::pair(500 * MiB, false)}) {
     writer.writing->wanted = wanted;
     ++writer.serial;
     rig.report(0, writer);
@@ -49,28 +49,6 @@ TEST(SlowNodes, OneIsSparedOnlyWhileItsRoomIsNotNeeded) {
     EXPECT_TRUE(map.slow(2));
     EXPECT_EQ(map.spared(2), spared);
   }
-}
-
-TEST(SlowNodes, TheirRoomIsNeededOneAtATime) {
-  ClusterMap map{.nodes = std::vector<NodeView>(12, {.up = true})};
-  map.nodes[3].slow.link = map.nodes[7].slow.disk = true;
-  for (const auto& [demand, spared] : {std::pair(300 * MiB, 2), {600 * MiB, 1}, {700 * MiB, 0}}) {
-    weigh_pace_against_room({}, {demand, demand, GiB}, map);
-    EXPECT_EQ(map.spared(3) + map.spared(7), spared);
-  }
-}
-
-TEST(SlowNodes, AWriterIsAdmittedWithTheReliefsOfEarlierCheckpoints) {
-  Rig rig;
-  for (std::uint64_t beat = 1; beat <= 20; ++beat) {
-    for (NodeId node = 0; node < Rig::nodes; ++node)
-      rig.facts[node].intake = {beat * 100, beat * 20, beat * (node == 2 ? 5 : 10) * MiB, beat * 10 * GiB};
-    rig.pass(100ms);
-  }
-  rig.report(0, writer_of(1, 1));
-  rig.settle();
-  EXPECT_EQ(rig.relays[0].map().nodes[1].relief, 0);
-  EXPECT_NEAR(rig.relays[0].map().nodes[2].relief, 54, 3);
 }
 
 TEST(SlowNodes, TheOthersDivideItsShareOfADrain) {

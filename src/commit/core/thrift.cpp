@@ -1,0 +1,83 @@
+#include "commit/core/thrift.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "commit/protocol/stripes.hpp"
+
+namespace cairn::commit {
+namespace {
+
+// Nodes take this part of the limit beyond their grants.
+constexpr double slack = 1.0 / 24;
+// The same with what a tight buffer saves by leaving no spares.
+constexpr double slack_with_spares = 1.0 / 16;
+// What detours are taken to waste, unless one node at half speed would waste more.
+constexpr double detours_waste = 1.0 / 12;
+// A version that is foreseen to need less than this has room for its waste.
+constexpr double large_version = 0.75;
+// A step takes time for each node only when the demand has changed by one such part of the limit.
+constexpr double fill_steps = 256;
+
+/// The data that domains of these sizes can hold, in units of one node's room.
+double data_room(std::vector<std::uint32_t> sizes, Protection protection) {
+  std::erase(sizes, 0);
+  return sizes.size() >= protection.narrowest() ? data_nodes(best_striping(sizes, protection), protection)
+                                                : 0;
+}
+
+}  // namespace
+
+// Its rack's other nodes take an absent node's shards, and so can be full long before the rest.
+void Thrift::measure(const ClusterMap& map) {
+  std::vector<NodeId> takers;
+  std::vector<std::uint32_t> sizes(map.nodes.size());
+  for (NodeId id = 0; id < map.nodes.size(); ++id) {
+    if (map.members[id].active() && !map.avoided(id)) ++sizes.at(map.domains.of(takers.emplace_back(id)));
+  }
+  const double whole = data_room(sizes, map.protection());
+  std::map<std::uint32_t, double> by_size;
+  costs_.assign(map.nodes.size(), 0);
+  highest_cost_ = 0;
+  for (const NodeId id : takers) {
+    const auto [cost, fresh] = by_size.try_emplace(sizes[map.domains.of(id)], 1);
+    if (fresh && whole > 0) {
+      std::vector<std::uint32_t> rest = sizes;
+      --rest[map.domains.of(id)];
+      cost->second -= data_room(std::move(rest), map.protection()) / whole;
+    }
+    costs_[id] = cost->second;
+    highest_cost_ = std::max(highest_cost_, cost->second);
+  }
+  const std::uint32_t width = map.domains.striping(takers).width;
+  const bool saves = spares_among(width, map.protection()) > spares_among(width, map.protection(), true);
+  allowed_waste_ = saves ? slack_with_spares : slack;
+}
+
+void Thrift::weigh(const Demand& demand, std::uint64_t shape, ClusterMap& map) {
+  const auto part = [&](std::uint64_t bytes) {
+    return static_cast<double>(bytes) / static_cast<double>(std::max<std::uint64_t>(demand.limit, 1));
+  };
+  const double fill = part(demand.foreseen) > large_version
+                          ? 1
+                          : std::min(std::floor(part(demand.open) * fill_steps) / fill_steps, 1.0);
+  const bool reshaped = std::exchange(measured_at_, shape) != shape;
+  if (reshaped) measure(map);
+  if (std::exchange(weighed_fill_, fill) == fill && !reshaped) return;
+
+  const bool tight = fill * std::max(detours_waste, highest_cost_ / 2) > slack;
+  bool changed = std::exchange(map.tight, tight) != tight;
+  // Those that are gone around add up, so they are needed one at a time. Any other may be next.
+  double lost = 0;
+  for (const bool absent : {true, false}) {
+    for (NodeId id = 0; id < map.nodes.size(); ++id) {
+      if ((map.slow(id) || !map.up(id)) != absent) continue;
+      const bool needed = fill * (lost + costs_[id]) > allowed_waste_;
+      if (absent && !needed) lost += costs_[id];
+      changed |= std::exchange(map.nodes[id].needed, needed) != needed;
+    }
+  }
+  if (changed) ++map.stamp.serial;
+}
+
+}  // namespace cairn::commit
