@@ -57,6 +57,24 @@ To take the original over is the default, since the other default gives two hist
 If the original does not answer, nothing can tell its old hosts. The recovery has changed no byte that they can read, and they get no message from it. So they see just what they see after a trial, or with no recovery at all, when they must serve.
 To ask the owner at every start would end the unattended return from a power cut. `recover` names the original in that case.
 
+## A holder that cannot object
+
+The rule above needs one write from a live holder. One whose mount was read-only fell silent and was replaced, and one that was cut off went on acknowledging. Both lost their unpersisted commits to a `recover` on other hosts, and a job lost them to the next `--accept-loss`.
+
+| Option | Verdict |
+|---|---|
+| Stop committing when the archive cannot be written | Commits from before are lost all the same, and a site would have no checkpoints in an outage |
+| Refuse whenever the counter lists unpersisted versions | That is also what a dead cluster leaves, and a holder that cannot write cannot list them |
+| Refuse if anything listens at the holder's addresses | Ports are used again, most of all by jobs |
+| Put a credential in the counter, and ask the coordinator | Every reader of the archive would have one. And a holder in a failover, or with two nodes left, would not answer |
+| **Put the nodes' public key in the counter, and greet them** | Chosen |
+
+A node gives its cluster's name before the client has proved anything, and TLS has by then proved the node. So the successor needs no secret, and an address from a forged counter gets only the start of a handshake.
+Any one node is enough, serving or not, since its disks may hold what was acknowledged. The successor's own nodes are left out by address, and under another spelling by the random ID of their process.
+
+What is left has no sign. The holder changes no byte of the archive, and no answer comes from its addresses, which is just what a cluster that has burnt down gives. To refuse there would end all recovery on new hosts.
+A paused node's kernel still accepts the connection, but so does any program that has since taken the port. The counter's list is as old as its last write, so a holder that has moved all its nodes during the outage is not found, nor one that has never written a counter.
+
 ## Figures
 
 Six nodes on one loaded machine, with an archive 500 ms away. One run each.

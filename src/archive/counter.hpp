@@ -33,8 +33,10 @@ struct Counter {
   Millis written{0};  ///< Since 1970, by the writer's clock. It is only shown.
   std::string note;   ///< See JobConfig.
   std::vector<std::pair<std::string, VersionId>> unpersisted;  ///< The newest, by run and version.
-  std::set<std::string>
-      addresses;  ///< Of a few of a site's nodes, which tell it from a clone of its folders.
+  /// Of its first nodes. They tell it from a clone of its folders, and a successor asks there.
+  std::set<std::string> addresses;
+  std::string node_key;       ///< The public half of the key by which they prove themselves,
+  std::uint32_t cluster = 0;  ///< and the NodeName::cluster that they give.
 
   bool operator==(const Counter&) const = default;
 };

@@ -36,6 +36,8 @@ class Takeover {
 
   /// Whether a holder may have a lease, so that the caller must `wait` before it may `win`.
   bool must_wait() const { return holder_ != 0 && !(counter_ && counter_->released); }
+  /// The holder's, as of the claim.
+  const std::optional<Counter>& counter() const { return counter_; }
   /// Returns when the archive has answered throughout `least`, and for the requests that a live holder needs
   /// to object. Throws Refused, with the holder's name, once the claim is void.
   void wait(Millis least, const Patience& patience) const;

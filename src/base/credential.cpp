@@ -38,6 +38,11 @@ std::string issue_credential(std::string_view cluster_secret, CredentialId id) {
          hex_of(node_key(cluster_secret).public_half() + credential_key(cluster_secret, id));
 }
 
+std::string empty_credential(std::string_view node_key) {
+  return std::string(prefix) + digits_of(CredentialId::owner) + hex_of(node_key) +
+         std::string(2 * key_bytes, '0');
+}
+
 Credential Credential::parse(std::string_view secret) {
   if (secret.starts_with(prefix) && secret.size() == prefix.size() + digits &&
       secret.find_first_not_of("0123456789abcdef", prefix.size()) == std::string_view::npos) {

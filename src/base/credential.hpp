@@ -14,6 +14,8 @@ enum class CredentialId : std::uint64_t {
 
 /// The text of a credential, for the `secret` of a client's file. It does not reveal the cluster's secret.
 std::string issue_credential(std::string_view cluster_secret, CredentialId id);
+/// One that opens nothing, but knows the nodes by the public half of their key.
+std::string empty_credential(std::string_view node_key);
 /// The key that the holder of that credential has.
 std::string credential_key(std::string_view cluster_secret, CredentialId id);
 /// The key by which clients know the cluster's nodes. Only nodes have its private half.

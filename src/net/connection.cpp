@@ -179,7 +179,7 @@ void Connection::dispatch(Message message) {
 
 void Connection::shake_hands(std::string_view head) {
   auto answer = handshake_->receive(head);
-  if (handshake_->done()) on_trusted(handshake_->other());
+  handshake_->done() ? on_trusted(handshake_->other()) : on_greeted(handshake_->other());
   if (answer) greetings_.push(Kind::handshake, 0, {.head = std::move(*answer)});
   flush_soon();
   if (!handshake_->done()) return;

@@ -350,3 +350,17 @@ def test_a_full_archive_can_be_pruned_between_jobs(jobs: Jobs) -> None:
         # It spends the reserve only after its timeout.
         run("cairn rm sim 1 --yes --archive small/a --timeout 40s")
         run("head -c 3M /dev/zero >small/more; cairn get sim 2 k --archive small/a | cmp - v2")
+
+
+def test_a_job_that_is_cut_off_from_its_archive_is_not_replaced(jobs: Jobs) -> None:
+    script = """cairn put sim 1 --command 'k=echo one'; cairn persist sim 1
+                mount -t tmpfs -o ro none archive; echo >cut
+                until [ -e mended ]; do sleep 0.1; done
+                umount archive; cairn put sim 2 --command 'k=echo two'"""
+    first = jobs.spawn("unshare", "-rm", "cairn", "job", "--archive", jobs.archive, "--interface", "lo",
+                       "--timeout", "3m", "--", "bash", "-euc", script)
+    jobs.await_file("cut", first)
+    assert "is in use by" in jobs.run("true", "--accept-loss", code=REFUSED).err
+    (jobs.dir / "mended").touch()
+    first.finish()
+    assert list(jobs.versions()) == [1, 2]

@@ -1,12 +1,14 @@
 """Of the clusters on one archive, or on an archive and its copy, only one acknowledges commits."""
 
+import re
+import subprocess
 import sys
 import time
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, wait_for
-from support import KiB, REFUSED, UNAVAILABLE, Start, check, copy_in_use, newest, put, start_put
+from faults.cluster import BIN, Cluster, group_alive, wait_for
+from support import KiB, REFUSED, UNAVAILABLE, Start, check, copy_in_use, info, newest, put, start_put
 
 SMALL = ("--nodes", 4, "--capacity", "256MiB")
 NODES = range(4)
@@ -93,6 +95,48 @@ def test_a_site_commits_through_a_long_outage_and_a_failover_in_it(cluster: Clus
         cluster.kill(cluster.coordinator())
         put(cluster, "r", version + 1, KiB)
     cluster.run("persist", "r", version + 1)
+
+
+def behind_a_mount(old: Cluster, folder: Path, *mount: object) -> None:
+    """Its nodes alone get that mount over the folder, while they run."""
+    old.down()
+    for node in NODES:
+        old.start_node(node, "unshare", "-rm")
+    old.wait_healthy()
+    for node in NODES:
+        enter = ["nsenter", "--user", "--mount", "--preserve-credentials", "--target", old.group(node)]
+        subprocess.run([str(word) for word in (*enter, "mount", "-o", "ro", *mount, folder)], check=True)
+
+
+@pytest.mark.parametrize(("fault", "on_copy"), [("read-only", False), ("gone", False), ("gone", True)])
+def test_a_holder_that_cannot_write_its_archive_is_not_replaced(start: Start, tmp_path: Path, fault: str,
+                                                                on_copy: bool) -> None:
+    archive = tmp_path / "archive"
+    old = with_one_version(start, archive)
+    behind_a_mount(old, archive, *(["--bind", archive] if fault == "read-only" else ["-t", "tmpfs", "none"]))
+    put(old, "r", 2, KiB)
+    assert info(old, "r", 2)["state"] == "committed"
+    new = on_a_copy(start, tmp_path) if on_copy else start(*SMALL, "--archive", archive)
+    assert "is running, so nothing was replaced" in new.run("recover", "--yes", code=REFUSED).err
+    old.kill(0, 1, 2)  # One node is enough, though it serves nobody.
+    assert "is running, so nothing was replaced" in new.run("recover", "--yes", code=REFUSED).err
+    old.kill(3)
+    old.up()
+    old.run("persist", "r", 2)
+    check(old, "r", 2, KiB)
+
+
+def test_another_cluster_at_the_holders_addresses_stops_no_recovery(start: Start, tmp_path: Path) -> None:
+    old = with_one_version(start, tmp_path / "archive")
+    old.down()
+    old.wipe(*NODES)
+    config = old.dir / "cluster.toml"
+    config.write_text(re.sub('(?m)^cluster = .*', 'cluster = "c7-0123456789abcdef"', config.read_text()))
+    old.up("--timeout", "5s", code=None)
+    new = start(*SMALL, "--archive", tmp_path / "archive")
+    new.run("recover", "--yes")
+    check(new, "r", 1, KiB)
+    assert all(group_alive(old.group(node)) for node in NODES)
 
 
 def on_a_copy(start: Start, tmp_path: Path) -> Cluster:

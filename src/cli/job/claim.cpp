@@ -8,6 +8,7 @@
 #include "cli/common/output.hpp"
 #include "cli/job/losses.hpp"
 #include "node/identity/cluster_line.hpp"
+#include "node/recovery/living_holder.hpp"
 
 namespace cairn::cli::job {
 namespace {
@@ -72,7 +73,8 @@ void Claim::take(const Terms& terms, const archive::Patience& patience) {
            place_.url);
     bool judging = false;
     const auto taken = attempt([&] {
-      archive::take_over(*archive_, counter_.incarnation, patience, [&](const auto&) {
+      archive::take_over(*archive_, counter_.incarnation, patience, [&](const auto& last) {
+        node::demand_holder_is_gone(last, {}, patience.stop);
         judging = true;
         judge(terms, patience);
         judging = false;

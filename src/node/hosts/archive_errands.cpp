@@ -7,7 +7,7 @@
 namespace cairn::node {
 namespace {
 
-constexpr std::size_t named_nodes = 5;
+constexpr std::size_t named_nodes = 64;
 
 std::vector<std::string> addresses_in(const Membership& members) {
   std::vector<std::string> addresses;
@@ -74,8 +74,10 @@ ErrandResult ArchiveErrands::refuse_claims(const ArchiveErrand& errand, const ar
 ErrandResult ArchiveErrands::raise(archive::Counter counter, const archive::Patience& patience) {
   demand_shared(patience);
   for (const std::string& address : addresses_in(*node_.book.read())) {
-    if (!node_.config.job && counter.addresses.size() < named_nodes) counter.addresses.insert(address);
+    if (counter.addresses.size() < named_nodes) counter.addresses.insert(address);
   }
+  counter.node_key = node_key_;
+  counter.cluster = name_in(*node_.book.read(), node_.self, node_.config.name).cluster;
   const bool replaced = archive::write_counter(*archive_, node_.config.archive, counter, patience);
   // What is not removed now goes in the next term.
   if (counter.beat == 1 && counter.incarnation > 1)

@@ -31,6 +31,7 @@ class ArchiveErrands {
   OwnArchive& own_;
   /// Its requests neither wait behind the node's transfers nor count as theirs.
   const std::unique_ptr<archive::Archive> archive_;
+  const std::string node_key_ = node_key(node_.config.secret).public_half();
   std::atomic<bool> answers_ = true;  ///< The last look has ended, and well.
   Pool threads_{16};
 };

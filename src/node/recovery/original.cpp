@@ -5,6 +5,7 @@
 #include "archive/verdicts.hpp"
 #include "base/text.hpp"
 #include "node/identity/lineage.hpp"
+#include "node/recovery/living_holder.hpp"
 
 namespace cairn::node {
 namespace {
@@ -52,7 +53,7 @@ Original::Original(archive::Archive& copy, const ArchiveConfig& config, Incarnat
       fail(Errc::refused, "it no longer has that cluster's log");
   });
   check_stop(patience.stop);
-  if (is_same) is_no_copy();
+  if (is_same) is_no_copy(), url_.clear();
   if (is_same || trial) return;
   if (!answers.ok()) {
     report_ = fmt::format(
@@ -72,6 +73,7 @@ Original::~Original() {
 }
 
 void Original::explain(const std::function<void()>& step) const {
+  if (url_.empty()) return step();
   if (const auto done = attempt(step); !done.ok()) {
     fail(done.code(),
          "this archive is a copy of {}, which must be taken over too, unless this is a `recover --trial`: {}",
@@ -79,8 +81,12 @@ void Original::explain(const std::function<void()>& step) const {
   }
 }
 
-void Original::wait(Millis least, const archive::Patience& patience) const {
-  if (takeover_) explain([&] { takeover_->wait(least, patience); });
+void Original::wait(Millis least, const std::set<Address>& own, const archive::Patience& patience) const {
+  if (!takeover_) return;
+  explain([&] {
+    takeover_->wait(least, patience);
+    demand_holder_is_gone(takeover_->counter(), own, patience.stop);
+  });
 }
 
 void Original::win(const archive::Patience& patience) {

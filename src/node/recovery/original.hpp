@@ -22,16 +22,15 @@ class Original {
   Original(const Original&) = delete;
   Original& operator=(const Original&) = delete;
 
-  /// As archive::Takeover's.
-  void wait(Millis least, const archive::Patience& patience) const;
+  /// As archive::Takeover's. The wait ends with demand_holder_is_gone.
+  void wait(Millis least, const std::set<Address>& own, const archive::Patience& patience) const;
   void win(const archive::Patience& patience);
   /// What the user must know of it, if there is one.
   const std::string& report() const { return report_; }
-
- private:
-  /// Adds to a refusal what the user can do.
+  /// Adds to a refusal what the user can do about it, if there is one.
   void explain(const std::function<void()>& step) const;
 
+ private:
   std::string url_;  ///< As it may be shown.
   std::string report_;
   std::unique_ptr<archive::Archive> archive_;

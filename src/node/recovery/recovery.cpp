@@ -13,6 +13,7 @@
 #include "commit/ledger/bootstrap.hpp"
 #include "commit/ledger/survivors.hpp"
 #include "node/identity/roll_call.hpp"
+#include "node/recovery/living_holder.hpp"
 #include "node/recovery/original.hpp"
 #include "node/recovery/unreadable.hpp"
 #include "upgrade/pending.hpp"
@@ -163,11 +164,17 @@ bool Recoveries::decide(Incarnation next, const protocol::Recover& request, cons
   check_lineage(node_, catalog_, stop);
   Original original(*node_.archive, node_.config.archive, next, request.trial, {.stop = stop});
   {
-    Vigil own([&](const std::stop_token& end) { takeover.wait(waits_.veto, {.stop = end}); });
-    Vigil other([&](const std::stop_token& end) { original.wait(waits_.veto, {.stop = end}); });
+    std::set<Address> addresses;
+    for (const NodeRecord& member : Membership(*node_.book.read())) addresses.insert(member.address);
+    Vigil own([&](const std::stop_token& end) {
+      takeover.wait(waits_.veto, {.stop = end});
+      if (!request.trial)
+        original.explain([&] { demand_holder_is_gone(takeover.counter(), addresses, end); });
+    });
+    Vigil other([&](const std::stop_token& end) { original.wait(waits_.veto, addresses, {.stop = end}); });
     // A claim may be void because this cluster's own catalog is back, which is no failure.
     if (!is_lost([&] { return own.has_ended() && other.has_ended(); }, stop)) return false;
-    own.conclude(), other.conclude();
+    other.conclude(), own.conclude();
   }
   call_roll(node_.links(), request.stopped, catalog_stake, stop);
   const Term followed = relay_.contact().coordinator.term;

@@ -1,0 +1,15 @@
+// A holder that cannot write its archive cannot object there, so a successor asks its nodes too.
+#pragma once
+
+#include <stop_token>
+
+#include "archive/counter.hpp"
+
+namespace cairn::node {
+
+/// Throws Refused if a node of the counter's cluster answers, unless it is at one of the successor's `own`
+/// addresses, under any name.
+void demand_holder_is_gone(const std::optional<archive::Counter>& counter, const std::set<Address>& own,
+                           const std::stop_token& stop);
+
+}  // namespace cairn::node
