@@ -67,7 +67,7 @@ A tester (a model) then found three ways in which this fell short:
 
 ## Weak spots
 
-- An early `--end` passes if two barriers or, for most steps, 2 s come before the rest. The job prints the first version's files for that reason.
+- [An early `--end`](exec-early-end.md) passes if two barriers or, for most steps, 2 s come before the rest. The job prints the first version's files for that reason.
 - Some checkpoints that 0.6.0 saved are not saved, as no meeting follows their sign: before an error's status, `_exit`, or an exit that the others never join. The job says so.
 - `cairn.needs` is fixed when a version opens, so it may spare one too many.
 - A file system that cannot punch holes stays full after a failed copy.

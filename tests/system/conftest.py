@@ -20,6 +20,7 @@ os.environ["CAIRN_RANKS"] = "1"  # The lone commands of these tests have whole v
 pytest.register_assert_rewrite("purges", "support")
 
 import deaths  # noqa: E402
+import exec_support  # noqa: E402
 import places  # noqa: E402
 import queue_order  # noqa: E402
 from faults.cluster import Cluster  # noqa: E402
@@ -29,6 +30,7 @@ def pytest_addoption(pluginmanager: pytest.PytestPluginManager) -> None:
     pluginmanager.register(queue_order)
     pluginmanager.register(deaths)
     pluginmanager.register(places)
+    pluginmanager.register(exec_support)
 
 
 def pytest_configure(config: pytest.Config) -> None:

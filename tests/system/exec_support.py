@@ -102,6 +102,11 @@ class Site:
         return sorted(os.listdir(self.folder))
 
 
+@pytest.fixture
+def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
+    return Site(shared, run, tmp_path / "job")
+
+
 def needs_no_stall(test: Callable[..., None]) -> Callable[..., None]:
     """For a program whose calls must come within 2 s of each other, as a busy host may not let them.
 

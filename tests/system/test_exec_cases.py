@@ -9,7 +9,7 @@ from pathlib import Path
 import pytest
 
 from exec_support import PROGRAMS, Site, files_in, preloadable
-from faults.cluster import BIN, Cluster
+from faults.cluster import BIN
 from support import Start
 
 pytestmark = preloadable
@@ -17,11 +17,6 @@ pytestmark = preloadable
 CASES = [sys.executable, PROGRAMS / "calls.py"]
 BY_MARKER = ["--match", "chk*", "--end", "done"]
 BY_CLOSE = ["--match", "chk*", "--end", "close"]
-
-
-@pytest.fixture
-def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
-    return Site(shared, run, tmp_path / "job")
 
 
 def refusal(site: Site, case: str, flags: Sequence[str] = BY_MARKER) -> str:

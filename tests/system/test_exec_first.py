@@ -1,12 +1,11 @@
 """A job's first checkpoint tests its flags, and what a job has not saved goes back to real files."""
 
 import sys
-from pathlib import Path
 
 import pytest
 
 from exec_support import PROGRAMS, Site, complaints, needs_no_stall, preloadable
-from faults.cluster import Cluster, wait_for
+from faults.cluster import wait_for
 from support import MiB
 
 pytestmark = preloadable
@@ -15,11 +14,6 @@ CASES = [sys.executable, PROGRAMS / "calls.py"]
 FLAGS = ["--match", "chk*", "--end", "done"]
 RENAMED = ["--match", "chk*", "--end", "rename"]
 LARGE = 3 * MiB
-
-
-@pytest.fixture
-def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
-    return Site(shared, run, tmp_path / "job")
 
 
 def cells(size: int) -> bytes:

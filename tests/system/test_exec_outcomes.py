@@ -6,22 +6,15 @@ nothing can tell it from a right program, and its version is what a kill at that
 
 import sys
 from collections.abc import Sequence
-from pathlib import Path
 
 import pytest
 
 from exec_support import PROGRAMS, Site, needs_no_stall, preloadable
-from faults.cluster import Cluster
 
 pytestmark = preloadable
 
 CASES = [sys.executable, PROGRAMS / "calls.py"]
 BARRIER = "put a barrier of all ranks"
-
-
-@pytest.fixture
-def site(shared: Cluster, run: str, tmp_path: Path) -> Site:
-    return Site(shared, run, tmp_path / "job")
 
 
 def job(site: Site, ranks: int, flags: str, words: str, succeeds: bool | None = True) -> str:
