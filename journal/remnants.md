@@ -38,8 +38,8 @@ Every byte was compared after the recovery, the drain, eviction, staging, a prun
 Before the drain, single seeds also had all nodes killed, two more disks lost and a second recovery, or a full buffer.
 One had all nodes killed in three recoveries in a row, each just after it had given up a version.
 
-One bug was found, and is open: `kept-heir-holds-up-its-successor`. A version whose base is a kept heir waits for a repair if it is saved before that heir is persisted.
-It was still waiting 30 s after that, though one that was saved afterwards committed at once, and so did a whole version. The likely cause, by reading: the search for its loan notes the lost base as lacking,
-and nothing takes that back when the remnant has drained, while the repair finds too few shards.
+One bug was found. A version whose base is a kept heir waits for a repair if it is saved before that heir is persisted.
+It was still waiting 30 s after that, though one that was saved afterwards committed at once, and so did a whole version. The search for its loan noted the lost base as lacking,
+and nothing took that back when the remnant had drained, while the repair found too few shards. The search now begins again when the base's record changes. To do so only when it is persisted was tried first, and failed: the remnant is stored later, by the mend.
 
 Not tried: arrays, a base of several segments, and a lost disk that returns.

@@ -50,6 +50,29 @@ def test_an_heir_that_needs_nothing_of_a_lost_base_is_kept(cluster: Cluster) -> 
     assert cluster.run("get", "r", 4, "data").out == content("r", 1, KiB)
 
 
+def test_a_kept_heirs_successor_commits_once_that_is_mended(cluster: Cluster) -> None:
+    def part(key: str, size: int) -> str:
+        return block(cluster, key, content("r", 1, size, key))
+
+    # An heir is kept if its small block lies on a node that keeps its shards, as in every second run.
+    runs = [f"run{number}" for number in range(24)]
+    small, large, other = part("a", 2000), part("b", 2 * MiB), part("b", 2000)
+    with drain_held(cluster):
+        for run in runs:
+            cluster.run("put", run, 1, small, large)
+            cluster.run("put", run, 2, other, "--base", 1)
+        cluster.kill(*range(6))
+        for node in range(3):
+            shutil.rmtree(cluster.node_dir(node) / "shards")
+        cluster.up()
+        lost = cluster.json("recover", "--yes")["lost"]
+        kept = next(run for run in runs if [one["version"] for one in lost if one["run"] == run] == [1])
+        saved = cluster.spawn("put", kept, 3, other, "--base", 2)
+        wait_for("it to wait", lambda: "that the archive has lost" in cluster.run("ls", kept).text)
+    saved.finish()
+    assert cluster.run("get", kept, 3, "a").out == content("r", 1, 2000, "a")
+
+
 @pytest.mark.parametrize("then", ["it goes on", "the catalog is lost too"])
 def test_an_heir_keeps_what_survives_of_a_lost_base(cluster: Cluster, then: str) -> None:
     def files() -> set[Path]:

@@ -17,6 +17,12 @@ void Loan::advance(CoordinatorState& state, const Record& heir) {
   if (found_ && std::exchange(revisions_, state.ledger.revisions()) != state.ledger.revisions() &&
       lender_has_loss(state.ledger, heir.run, known_losses_))
     doubt();
+  // The base may have been mended in the archive, where no repair could have brought back what was lacking.
+  const auto revision = state.ledger.at(heir.base->txn).revision;
+  if (std::exchange(base_revision_, revision) != revision && (!lacking_.empty() || (search_ && exact_))) {
+    lacking_.clear();
+    doubt();
+  }
   if (found_) return;
   const bool indexed = heir.root.valid();
   // What holds that one up may be nothing that the heir borrows.

@@ -39,6 +39,7 @@ class Loan {
   Millis patience_{0};
   bool slow_ = false;
   bool found_ = false;
+  std::uint32_t base_revision_ = 0;
   std::optional<Status> offer_;
   std::vector<Holding> holdings_;
   std::set<TxnId> lacking_;
