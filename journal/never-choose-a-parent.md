@@ -105,3 +105,22 @@ Leaving the old owner unfenced was rejected, as a later take-over would then fen
 **A note stays the restart point if a later step below it is marked fit again,** as any save would, and a prune may then take that step.
 
 Not tried: real schedulers, the Python, C and Fortran calls, and failovers.
+
+## A restore counts for all ancestors
+
+Each wrapper that was not recognised hid a restore: `xargs`, `cd x && cairn restore`, a nested script. The script's next save then passed with the wrong parent. More cases could not end that, as a script and a wrapper are the same process tree.
+
+So a restore names all processes above it, and is a source of each until that one saves or begins anew. A save by the restoring job itself drops it, so a shell that has run such scripts is not asked about them.
+Only restores count: a nested `get` cannot bless a save, and an older one in mid-run was never a source.
+
+The mirror case was a nested *save* under its own ID, which passed as a new job after its script had restored an older step. Such an ID now proves nothing if another version has been restored in the same session since the restart point committed.
+
+| Option for saves | Why not |
+|---|---|
+| A save belongs to the nearest ancestor that knows the run | That needs no command lines at all. But a script's second start would continue its first, which is the fresh start that lost data |
+| An ancestor that has written no byte is a wrapper | It needs the kernel's accounting, misses `mmap`, and a script changes its job with its first `echo` |
+| Drop the test for `sh -c` | Every second `os.system("cairn save ...")` would be refused under dash |
+
+So the three tests for a wrapper stay, but decide only whether a save is refused. None can hide a restore.
+
+**A note borrows the run.** The record keeps the job that had it as `lender`, unfenced, and whoever else takes the run fences both. That answers the objection above. A program that holds the run, or has a version open, is fenced as before.

@@ -57,6 +57,41 @@ def test_a_restore_through_sh_is_a_source_of_its_caller(shared: Cluster, run: st
         assert "neither saved nor read" in said
 
 
+NESTED = ["dash -c 'cd . && {}; exit'", "echo | xargs {}", "bash -c \"dash -c 'ls; {}; exit'; exit\"",
+          "setsid --wait dash -c 'true; {}; exit'", "python3 -c 'import os; os.system(\"cd .; {}; exit\")'"]
+
+
+@pytest.mark.parametrize("form", NESTED)
+def test_a_restore_counts_for_all_processes_above_it(shared: Cluster, run: str, tmp_path: Path,
+                                                     form: str) -> None:
+    folder = write(tmp_path / "state", {"x": b"x"})
+    save = f"cairn save {run} next {folder}"
+    old, new = (form.format(f"cairn restore {run} {version} {folder}") for version in (1, "restart"))
+    assert "versions 1 and 2" in script(shared, tmp_path, f"{save}; {save}; {old}; {save}", REFUSED).err
+    # A save outdates it, and so does a restore that begins anew.
+    script(shared, tmp_path, f"""{new}; {save}; {new}; {save}; {save}
+                                 {old}; cairn restore {run} restart {folder} --take-over; {save}
+                                 {old}; {save} --from 1 --history branch; {save}""")
+    assert [entry["parent"] for entry in shared.json("ls", run)] == [None, 1, 2, 3, 4, 5, 1, 7]
+
+
+def test_a_script_that_saves_leaves_its_caller_no_source(shared: Cluster, run: str, tmp_path: Path) -> None:
+    folder = write(tmp_path / "state", {"x": b"x"})
+    shared.run("save", run, "next", folder, "--job", "first")
+    turn = f"cairn restore {run} restart {folder}; cairn save {run} next {folder}"
+    script(shared, tmp_path, f"dash -c '{turn}; exit'; dash -c '{turn}; exit'; {turn}")
+
+
+@pytest.mark.parametrize("restores", ["{}", NESTED[0]])
+def test_an_own_id_hides_no_restore_beside_it(shared: Cluster, run: str, tmp_path: Path,
+                                              restores: str) -> None:
+    folder = write(tmp_path / "state", {"x": b"x"})
+    first, second, third, fourth = (NESTED[0].format(f"cairn save {run} {id} {folder}") for id in range(1, 5))
+    old = restores.format(f"cairn restore {run} 1 {folder}")
+    assert "started beside it" in script(shared, tmp_path, f"{first}; {second}; {old}; {third}", REFUSED).err
+    script(shared, tmp_path, f"cairn save {run} 3 {folder} --history trust; {fourth}")
+
+
 def test_an_orphan_does_not_belong_to_whoever_adopts_it(shared: Cluster, run: str, tmp_path: Path) -> None:
     save = f"exec cairn save {run} next {write(tmp_path / 'state', {'x': b'x'})}"
     orphan = f"(while [ -e /proc/$$ ]; do sleep 0.1; done; {save}) &"
@@ -129,6 +164,28 @@ def test_a_note_stops_no_job(shared: Cluster, run: str, tmp_path: Path) -> None:
                                                                                                   "1", "2")
     job.save(200)
     assert [entry["parent"] for entry in shared.json("ls", run) if not entry["abandoned"]] == [None, 1, 2]
+
+
+def test_notes_fence_no_token_but_the_next_job_does(shared: Cluster, run: str) -> None:
+    def save(job: str, step: int, code: int = 0) -> str:
+        return shared.run("put", run, "next", block(shared, "state", b"x"), "--step", step, "--job", job,
+                          "--from", "restart", code=code).err
+
+    def note(key: str, *flags: str) -> None:
+        shared.run("put", run, "next", block(shared, key, b"plot"), "--note", *flags)
+
+    shared.run("put", run, "next", block(shared, "state", b"x"), "--step", 1, "--job", "solver")
+    note("a")
+    note("b")
+    save("solver", 2)
+    note("c")
+    save("next", 3)
+    assert "for good" in save("solver", 4, REFUSED)
+    note("d", "--job", "plots")
+    save("plots", 5)
+    assert "for good" in save("next", 6, REFUSED)
+    note("e", "--take-over")
+    assert "for good" in save("plots", 7, REFUSED)
 
 
 @pytest.mark.parametrize("order", [(200, 100), (100, 200)])

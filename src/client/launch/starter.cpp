@@ -9,6 +9,7 @@
 #include "base/file.hpp"
 #include "base/keys.hpp"
 #include "base/result.hpp"
+#include "commit/protocol/origin.hpp"
 
 namespace cairn::client {
 namespace {
@@ -64,6 +65,18 @@ bool runs_only(std::string_view arguments, pid_t program) {
   return arguments.starts_with(start) && arguments.find_first_of(";&|(`\n") == std::string_view::npos;
 }
 
+Starter with_lineage(Stat process, std::string former_self) {
+  Starter found{name_of(process), std::move(former_self)};
+  while (found.lineage.size() < commit::most_ancestors) {
+    found.in_session += found.in_session == found.lineage.size() && process.session == getsid(0) ? 1 : 0;
+    found.lineage.push_back(name_of(process));
+    auto parent = attempt([&] { return stat_of(process.parent); });
+    if (!parent.ok()) break;
+    process = parent.value();
+  }
+  return found;
+}
+
 Starter find_starter() {
   Stat child = stat_of(getpid());
   const std::string words = arguments_of(child.id);
@@ -78,7 +91,7 @@ Starter find_starter() {
     const bool is_subshell = parent.only_forked && parent.session != parent.id && parent.parent > 0;
     const std::string theirs = arguments_of(parent.id);
     const bool wraps = theirs.size() > words.size() && theirs.ends_with(words);
-    if (!is_subshell && !wraps && !runs_only(theirs, child.id)) return {name_of(parent), former_self};
+    if (!is_subshell && !wraps && !runs_only(theirs, child.id)) return with_lineage(parent, former_self);
     child = parent;
   }
 }

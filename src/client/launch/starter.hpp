@@ -1,7 +1,10 @@
-// A command that no token or scheduler ties to others belongs to the process that started it.
+// A command that no token or scheduler ties to others belongs to the process that started it, and what
+// it restores counts for all ancestors. So a wrapper that is not recognised costs a refusal, and hides
+// nothing.
 #pragma once
 
 #include <string>
+#include <vector>
 
 namespace cairn::client {
 
@@ -12,6 +15,9 @@ struct Starter {
   std::string name;
   /// A shell may turn into its last command. If this command's process has run others before, this names it.
   std::string former_self;
+  /// That starter and all above it, the nearest first,
+  std::vector<std::string> lineage;
+  std::size_t in_session = 0;  ///< of which so many are in this command's session.
 };
 
 /// It is found at the first call, which should come before the command starts any child.

@@ -37,6 +37,19 @@ std::vector<Reads> reads_of(const Ledger::Run& run, const auto& job) {
   return own;
 }
 
+/// Those of the jobs below the process that has this origin.
+std::vector<Reads> reads_below(const Ledger::Run& run, const std::string& origin) {
+  std::vector<Reads> below;
+  std::ranges::copy_if(run.reads | std::views::values, std::back_inserter(below),
+                       [&](const Reads& reads) { return reads.above.contains(origin); });
+  return below;
+}
+
+const Record* record_in(const Ledger& ledger, const std::string& run, TxnId txn) {
+  const Record* record = ledger.find(txn);
+  return record != nullptr && record->run == run ? record : nullptr;
+}
+
 /// Jobs that only look never push out one that may be about to save. Those that may only read have no token
 /// here, and are counted apart.
 void make_room_for(Ledger& ledger, const std::string& name, const Reads& added) {
@@ -116,15 +129,15 @@ Sources sources_of(const Ledger& ledger, const Report& report, VersionId lowest)
   const bool unfenced = report.brief && !report.origin.empty() && !is_batch_job(report.origin);
   const std::uint64_t voided = unfenced ? 0 : ledger.cluster().sources_voided.value_or(0);
   const bool anew = std::ranges::any_of(own, &Reads::anew);
-  const bool has_read = !own.empty() || !report.opened.empty();
+  const std::vector<Reads> below = reads_below(run, report.origin);
+  const bool has_read = !own.empty() || !below.empty() || !report.opened.empty();
 
   Sources sources;
   const Record* saved = last_saved(ledger, report, has_read && !anew ? 0 : lowest);
   const bool is_open = saved != nullptr && saved->state == State::open;
   if (saved != nullptr && saved->order >= voided && (is_open || !anew)) sources.saved = saved;
   const auto add = [&](std::set<const Record*>& records, TxnId txn) {
-    const Record* record = ledger.find(txn);
-    records.insert(record != nullptr && record->run == report.run ? record : nullptr);
+    records.insert(record_in(ledger, report.run, txn));
   };
   // A save outdates what its job had read before it opened.
   const std::uint64_t since = std::max(voided, is_open ? saved->order : 0);
@@ -132,6 +145,11 @@ Sources sources_of(const Ledger& ledger, const Report& report, VersionId lowest)
     for (const auto& [txn, order] : reads.taken) order >= since ? add(sources.taken, txn) : void();
     for (const auto& [txn, order] : reads.seen) order >= since ? add(sources.seen, txn) : void();
     sources.torn |= reads.torn;
+  }
+  for (const Reads& reads : below) {
+    for (const auto& [txn, order] : reads.taken) {
+      if (order >= std::max(since, reads.above.at(report.origin))) add(sources.taken, txn);
+    }
   }
   sources.voided = voided > 0 && sources.saved == nullptr && sources.taken.empty() && sources.seen.empty();
   for (const Source& opened : report.opened) {
@@ -144,9 +162,25 @@ Sources sources_of(const Ledger& ledger, const Report& report, VersionId lowest)
   return sources;
 }
 
+std::set<const Record*> taken_by_relatives(const Ledger& ledger, const Report& report, std::uint64_t since) {
+  std::set<const Record*> taken;
+  if (report.ancestors.empty()) return taken;
+  for (const Reads& reads : ledger.run(report.run).reads | std::views::values) {
+    const auto is_under = [&](const std::string& one) {
+      return reads.origin == one || reads.above.contains(one);
+    };
+    if (std::ranges::none_of(report.ancestors, is_under)) continue;
+    for (const auto& [txn, order] : reads.taken) {
+      if (order >= since) taken.insert(record_in(ledger, report.run, txn));
+    }
+  }
+  return taken;
+}
+
 bool knows_job(const Ledger& ledger, const std::string& name, const std::string& origin) {
   const Report job{.run = name, .origin = origin};
-  return !reads_of(ledger.run(name), job).empty() || last_saved(ledger, job, 0) != nullptr;
+  return !reads_of(ledger.run(name), job).empty() || !reads_below(ledger.run(name), origin).empty() ||
+         last_saved(ledger, job, 0) != nullptr;
 }
 
 void note_use(Ledger& ledger, const std::string& name, const std::string& origin, bool may_write) {
@@ -164,8 +198,14 @@ void note_read(Ledger& ledger, const query::DidRead& read, const std::string& us
   const Ledger::Run& run = ledger.run(read.run);
   std::vector<Reads> old = reads_of(run, read);
   Reads reads{.job = read.job, .origin = read.origin, .user = user, .anew = read.as == restart};
+  if (read.as != get) {
+    for (const std::string& ancestor : read.ancestors) reads.above[ancestor] = 0;
+  }
   for (const Reads& before : old) {
     reads.order = before.order;
+    for (const auto& [ancestor, since] : before.above) {
+      if (read.as == get || reads.above.contains(ancestor)) reads.above[ancestor] = since;
+    }
     // Ranks that do not know their batch job find its restore by the token.
     if (read.as == get && !before.taken.empty()) reads.job = before.job;
     if (read.as == restart) continue;
@@ -189,10 +229,23 @@ void note_read(Ledger& ledger, const query::DidRead& read, const std::string& us
   }
   Reads::add(reads.*list, read.txn, order);
   replace(ledger, read.run, old, reads);
+  if (read.as != restart) return;
+  for (Reads& below : reads_below(run, read.origin)) {
+    below.above.erase(read.origin);
+    ledger.save(read.run, below);
+  }
 }
 
 void forget_reads_before(Ledger& ledger, const Record& version) {
   if (version.copy) return;
+  for (Reads& below : reads_below(ledger.run(version.run), version.origin)) {
+    // Those of a job that has ended would otherwise be written again at each save.
+    if (std::ranges::all_of(below.taken,
+                            [&](const auto& read) { return read.second < below.above[version.origin]; }))
+      continue;
+    below.above[version.origin] = version.order;
+    ledger.save(version.run, below);
+  }
   for (Reads& reads : reads_of(ledger.run(version.run), version)) {
     for (Reads::List* list : {&reads.taken, &reads.seen})
       std::erase_if(*list, [&](const auto& read) { return read.second < version.order; });

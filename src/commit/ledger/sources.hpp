@@ -12,7 +12,7 @@ namespace cairn::commit {
 /// A null record stands for versions that the store does not know.
 struct Sources {
   const Record* saved = nullptr;  ///< Null if there is none. It may be open.
-  std::set<const Record*> taken;  ///< By `restore` or `restart`.
+  std::set<const Record*> taken;  ///< By `restore` or `restart`, in the job or in any of its descendants.
   std::set<const Record*> seen;   ///< By `get`, `read`, `open` or `peek`.
   bool torn = false;              ///< Only some ranks have finished a restore.
   bool voided = false;            ///< The store has seen nothing of the job since `void_sources`.
@@ -28,6 +28,8 @@ bool same_job(const auto& a, const auto& b) {
 bool saved_by(const Record& record, const Report& report);
 /// For a job that has read nothing, the search for its last save ends soon below the ID `lowest`.
 Sources sources_of(const Ledger& ledger, const Report& report, VersionId lowest);
+/// What commands have restored since that Record::order, under an ancestor that the report names.
+std::set<const Record*> taken_by_relatives(const Ledger& ledger, const Report& report, std::uint64_t since);
 bool knows_job(const Ledger& ledger, const std::string& run, const std::string& origin);
 
 /// Records only that a batch job uses the run, for `cairn rm`.

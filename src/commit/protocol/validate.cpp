@@ -1,6 +1,7 @@
 #include "commit/protocol/validate.hpp"
 
 #include "base/text.hpp"
+#include "commit/protocol/origin.hpp"
 
 namespace cairn::commit {
 namespace {
@@ -54,6 +55,12 @@ void check_origin(std::string_view origin) {
   if (!origin.empty()) check_name("name of the batch job", origin, limits::job_token_bytes);
 }
 
+void check_ancestors(const std::set<std::string>& origins) {
+  if (origins.size() > most_ancestors)
+    fail(Errc::invalid, "a command names over {} ancestors", most_ancestors);
+  std::ranges::for_each(origins, check_origin);
+}
+
 void check_key(std::string_view key) { check_name("key", key, limits::key_bytes); }
 
 void check_array_name(std::string_view array) { check_name("array name", array, limits::array_name_bytes); }
@@ -72,6 +79,7 @@ void check_report(const Report& report) {
   check_run_name(report.run);
   check_job_token(report.job);
   check_origin(report.origin);
+  check_ancestors(report.ancestors);
   if (report.writing) check_writing(*report.writing);
 }
 
