@@ -1,9 +1,15 @@
 #include "base/liveness.hpp"
 
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <array>
 #include <atomic>
 #include <cmath>
-#include <fstream>
+#include <cstdlib>
 #include <utility>
+
+#include "base/file.hpp"
 
 namespace cairn {
 namespace {
@@ -20,9 +26,12 @@ std::atomic<Instant> fades{};
 
 /// For how long this thread has run or been ready to. A control group's limit counts as a wait for a core.
 std::chrono::nanoseconds demand() {
-  std::int64_t ran = 0;
-  std::int64_t waited = 0;
-  std::ifstream("/proc/thread-self/schedstat") >> ran >> waited;
+  thread_local const Descriptor counts(::open("/proc/thread-self/schedstat", O_RDONLY | O_CLOEXEC));
+  std::array<char, 96> text{};
+  if (::pread(counts.get(), text.data(), text.size() - 1, 0) <= 0) return {};
+  char* rest = nullptr;
+  const std::int64_t ran = std::strtoll(text.data(), &rest, 10);
+  const std::int64_t waited = std::strtoll(rest, nullptr, 10);
   return std::chrono::nanoseconds(ran + waited);
 }
 
