@@ -55,6 +55,9 @@ struct Plan {
     return turns && (time < storm / 2) == (storm.count() % 5 == 0) ? Protection{} : most;
   }
 
+  /// In some seeds every node says that it is this far behind, and is awaited for longer.
+  Millis lag() const { return storm.count() % 7 == 0 ? 250ms : 0ms; }
+
   bool is_large() const { return founders == 64; }
   /// Versions and whole runs are deleted, and the runs' names used again.
   bool deletes() const { return !single_failure && storm.count() % 3 == 0; }

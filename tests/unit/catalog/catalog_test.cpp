@@ -1,6 +1,7 @@
 // The catalog on real stores and connections. The simulator covers the orders of events.
 #include <gmock/gmock.h>
 
+#include "catalog/sqlite_store.hpp"
 #include "cluster.hpp"
 
 namespace cairn::catalog {
@@ -37,6 +38,35 @@ TEST(Catalog, ANewTermFencesTheOldOneAndLoadsItsRecords) {
   EXPECT_THROW(cluster.at(first).write({{"late", "x"}}, {}), Refused);
   EXPECT_THROW(cluster.at(first).write({}, {}), Refused);
   EXPECT_EQ(cluster.records(), (Records{{"", ""}, {"a", "1"}}));
+}
+
+TEST(Catalog, ACoordinatorThatMakesNoProgressIsReplaced) {
+  Cluster cluster(5);
+  cluster.found();
+  const NodeId first = cluster.leader();
+  cluster.at(first).show_progress();
+  await([&] { return cluster.leader() != first; });
+  EXPECT_THROW(cluster.at(first).require_term(), Refused);
+}
+
+TEST(Replicas, StayLoyalToABusyLeaderUntilItsConnectionIsReset) {
+  struct Forgetful : Witness {
+    std::optional<Remembered> recall() const override { return std::nullopt; }
+    void keep(const Remembered&) override {}
+  } witness;
+  const Scratch folder;
+  const auto store = open_store(folder.path);
+  Replica replica({1, 1}, *store, witness);
+  const auto grants_poll = [&](Millis now) { return replica.answer({2, 0, {}, Poll{}}, now).granted; };
+  replica.answer({1, 0, {1, 1}, Check{}}, 0ms);
+  EXPECT_TRUE(grants_poll(1s));
+  replica.note({1s, true});
+  EXPECT_TRUE(grants_poll(1s));
+  replica.note({1s});
+  EXPECT_FALSE(grants_poll(7s));
+  EXPECT_TRUE(grants_poll(8s));
+  replica.hang_up();
+  EXPECT_TRUE(grants_poll(0s));
 }
 
 TEST(Catalog, ListsBeyondOneMessageSurviveAndReachAnEmptyMember) {

@@ -456,6 +456,19 @@ TEST_F(ThreeRanks, AreRefusedTogetherBesideALiveWriter) {
   EXPECT_THAT(all_got(), HasSubstr("which has a live writer"));
 }
 
+TEST_F(ThreeRanks, AreNotRefusedBecauseANewCoordinatorStillWaitsForTheLastJob) {
+  report(0, claim_of(500, "job"));
+  settle();
+  relays[0] = Relay(0, boot_of(0), lease);
+  fail_over();
+  settle();
+  token = "next";
+  meet();
+  wait(deadline + 200ms);
+  EXPECT_THAT(all_got(), HasSubstr("may still have a live writer"));
+  for (const Process& rank : ranks) EXPECT_EQ(rank.result.status.code, Errc::unavailable);
+}
+
 TEST_F(ThreeRanks, OnesObjectionRefusesAllAndFencesNobody) {
   enter_as_rival(0);
   enter_as_rival(1, {Errc::not_found, "its folder is in use"});

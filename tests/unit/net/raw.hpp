@@ -2,6 +2,7 @@
 #pragma once
 
 #include <arpa/inet.h>
+#include <linux/filter.h>
 #include <poll.h>
 #include <sys/socket.h>
 
@@ -81,6 +82,12 @@ class RawPeer : public RawSocket {
   void write(std::string_view bytes) {
     while (!bytes.empty())
       bytes.remove_prefix(check(::send(number_, bytes.data(), bytes.size(), MSG_NOSIGNAL)));
+  }
+  /// As a dead host does.
+  void drop_all_packets() {
+    sock_filter none = BPF_STMT(BPF_RET | BPF_K, 0);
+    const sock_fprog filter{1, &none};
+    check(::setsockopt(number_, SOL_SOCKET, SO_ATTACH_FILTER, &filter, sizeof filter));
   }
   void greet(std::string head) { write(encoded(Kind::handshake, 0, {0, std::move(head)})); }
 
