@@ -6,6 +6,7 @@
 #include "client/tiers/tiers.hpp"
 #include "client/tiers/unverified.hpp"
 #include "client/tiers/walk.hpp"
+#include "format/frame.hpp"
 
 namespace cairn::client {
 namespace {

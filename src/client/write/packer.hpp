@@ -3,6 +3,7 @@
 
 #include "client/context/context.hpp"
 #include "client/segments/segment_writer.hpp"
+#include "client/write/effort.hpp"
 #include "client/write/key_list.hpp"
 #include "client/write/log_blocks.hpp"
 #include "client/write/log_cutter.hpp"
@@ -40,12 +41,9 @@ struct Piece {
 
 class Packer {
  public:
-  Packer(Context& context, SegmentWriter& segments);
+  Packer(Context& context, SegmentWriter& segments, VersionEffort& effort);
 
-  /// While the application computes, `in_background` spares its cores, unless the user has fixed the effort.
-  void add(std::span<const Piece> pieces, bool in_background = false);
-  /// Takes the best effort from now on, and returns true, unless the user has fixed the effort.
-  bool spare_the_drain();
+  void add(std::span<const Piece> pieces);
   /// Sends what is left.
   KeyList& finish();
 
@@ -95,12 +93,10 @@ class Packer {
     std::vector<Part> parts;
   };
 
-  format::Effort effort() const;
+  format::Effort narrow_effort() const;
   std::size_t affordable_bytes() const { return context_.options.memory_bytes / 32 / context_.crew.size(); }
   /// How large a wide frame may be now. 0 if there are to be none.
   std::size_t wide_bytes() const;
-  /// See EffortBudget::models.
-  double backlog() const;
   void add_logged(const Piece& piece);
   void receive_parts(std::vector<Piece> pieces);
   /// Stores all that is held of the log, since no other block may come amid one of its own.
@@ -131,6 +127,7 @@ class Packer {
 
   Context& context_;
   SegmentWriter& segments_;
+  VersionEffort& effort_;
   std::vector<format::FrameEncoder> encoders_;  ///< One for each member of the crew.
   const Buffer scratch_;
   KeyList keys_;
@@ -146,9 +143,6 @@ class Packer {
 
   format::SegmentBuilder* segment_ = nullptr;
   std::size_t capacity_ = 0;
-  std::size_t sealed_bytes_ = 0;
-  bool in_background_ = false;
-  bool spares_drain_ = false;
 
   LogCutter cutter_;
   LogBlocks log_blocks_;  ///< Empty unless the pieces that come are a log's.

@@ -9,6 +9,11 @@ namespace cairn::commit {
 /// A node uploads this many packs at once, however slow the archive is.
 constexpr unsigned few_packs = 4;
 
+/// A buffer holds two versions or more. With this much of it undrained as one is written, the next will wait.
+constexpr bool drain_is_behind(std::uint64_t unpersisted_bytes, std::uint64_t capacity_bytes) {
+  return unpersisted_bytes > capacity_bytes / 3;
+}
+
 /// Its segments, in order.
 using Pack = std::vector<format::SegmentRef>;
 
