@@ -60,6 +60,7 @@ struct Counters {
   std::atomic<std::uint64_t> reads = 0;
   /// By put, as they go. It falls again by the bytes of a try that fails.
   std::atomic<std::uint64_t> bytes_sent = 0;
+  std::atomic<Millis> round_trip{0ms};  ///< Of the request that confirmed the last upload.
 };
 
 /// All methods block, and are safe on many threads. A write that has failed may still land. They retry what

@@ -140,7 +140,10 @@ class S3Archive final : public Archive {
         effort.renew();
       }
       uploaded = true;
-      if (try_size_of(name, effort) == size) return;
+      const Instant asked = Clock::now();
+      const bool whole = try_size_of(name, effort) == size;
+      counters.round_trip = std::chrono::floor<Millis>(Clock::now() - asked);
+      if (whole) return;
       uploaded = false;
       fail(Errc::unavailable, "the archive acknowledged {}, but does not hold all of it", name);
     };

@@ -30,7 +30,6 @@ class DrainMeter {
   DrainPace pace() const;
   /// Whether seven eighths of the first `stored_bytes` under way have been sent.
   bool nearly_sent(std::uint64_t stored_bytes) const { return under_way_ >= stored_bytes / 8 * 7; }
-  bool all_sent(std::uint64_t stored_bytes) const { return under_way_ >= stored_bytes; }
   /// Whether the last few seconds have kept up half of the usual rate.
   bool link_is_full() const;
   /// For how long it has had work, and has not moved.

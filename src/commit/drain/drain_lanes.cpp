@@ -9,6 +9,10 @@ constexpr std::size_t most_like_runs = 4;
 constexpr std::size_t most_small_draining = 8;
 // Well within the time after which a node ends a hold by itself.
 constexpr Millis time_to_gather = 10s;
+constexpr Millis time_to_start = 1s;
+// The nodes' reports are about this old when the next version's first bytes leave. Any more would slow the
+// last packs of the one before, which have few uploads, for many times as long. See journal/full-archive.md.
+constexpr Millis handover = 200ms;
 
 }  // namespace
 
@@ -66,10 +70,11 @@ void LanePass::occupy(const Version& version, const Uploads& uploads) {
   if (version.is_small()) return;
   lane.bytes += version.bytes;
   const std::uint64_t bytes = lane.bytes + sent_beside_(version.run, lane.bytes);
-  const bool needs_link =
-      !uploads.fails && !(meter_.all_sent(bytes) && uploads.mostly_done) && meter_.link_is_full();
-  const bool ending = (uploads.mostly_done || (uploads.all_started && meter_.nearly_sent(bytes))) &&
-                      !(needs_link && meter_.pace().time_for(bytes) > time_to_gather);
+  const Millis left = meter_.pace().time_for(bytes).value_or(Millis::max());
+  const bool needs_link = !uploads.fails && left > handover && meter_.link_is_full();
+  const bool near_end = meter_.nearly_sent(bytes) || left <= handover + time_to_start;
+  const bool ending =
+      (uploads.mostly_done || (uploads.all_started && near_end)) && !(needs_link && left > time_to_gather);
   lane.open &= !uploads.held && (uploads.fails || ending);
   lane.holds |= needs_link;
 }

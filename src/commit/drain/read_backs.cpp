@@ -43,7 +43,8 @@ std::optional<Status> ReadBacks::ask(TxnId txn, bool starts) {
         .scope = point.state == State::persisted ? CheckTask::Scope::whole : CheckTask::Scope::borrowed,
         .reads = true,
         .log_end = ledger.cluster().log_position,
-        .only_of = txn};
+        .only_of = txn,
+        .only_buffered = true};
     const auto make = [task = task](const Portion& portion) mutable { return task.portion = portion, task; };
     const std::uint64_t segments = std::max(segments_of(point), point.totals.bytes / limits::segment_bytes);
     const std::size_t parts = std::min(state_.roster.up_nodes().size(), packs_of(ledger.at(txn)));

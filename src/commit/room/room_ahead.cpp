@@ -45,16 +45,19 @@ std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVer
   good_until_ = state.now + figure_lasts;
   std::uint64_t all = 0;
   spared_.clear();
+  restarting_.clear();
   const std::uint64_t capacity = state.roster.live_capacity();
   for (const auto& [name, run] : state.ledger.runs()) {
     const std::uint64_t next = next_footprint(state, run);
-    const auto spare = [&, &of = run](const Record* point) {
-      spared_.merge(needed_to_restart(state, of, point, capacity));
+    const auto spare = [&, &of = run](const Record* point, bool awaited) {
+      std::set<TxnId> needed = needed_to_restart(state, of, point, capacity);
+      if (awaited) restarting_.insert(needed.begin(), needed.end());
+      spared_.merge(needed);
     };
     const bool present = state.parties.count(name, run.record.owner, Standing::present) > 0;
-    if (next > 0 || present) spare(restart_point(state.ledger, run));
+    if (next > 0 || present) spare(restart_point(state.ledger, run), present);
     // A job may go back to an older version.
-    for (const TxnId txn : run.being_read) spare(state.ledger.find(txn));
+    for (const TxnId txn : run.being_read) spare(state.ledger.find(txn), true);
     if (versions.is_shut_out(run)) continue;
     std::uint64_t wanted = next * state.settings.versions_ahead;
     for (const auto& [version, txn] : run.open) wanted -= std::min(wanted, versions.all().at(txn).room());

@@ -13,9 +13,12 @@ class RoomAhead {
   /// As of that call: the restart points of active or restarting runs, and the versions that they borrow
   /// from. Only a writer or `stage` may take their room.
   const std::set<TxnId>& spared() const { return spared_; }
+  /// Those of them whose runs have a job, or are being restored.
+  const std::set<TxnId>& restarting() const { return restarting_; }
 
  private:
   std::set<TxnId> spared_;
+  std::set<TxnId> restarting_;
   std::uint64_t free_bytes_ = 0;
   std::pair<TxnId, std::uint64_t> basis_;  ///< The last commit and the readings, when that was worked out.
   Millis good_until_{0};

@@ -21,7 +21,8 @@ void visit_portion(const commit::Portion& portion, client::SegmentReader& reader
 
 void survey_segments(client::Links& links, const std::shared_ptr<const commit::ClusterMap>& map,
                      const std::vector<format::SegmentRef>& segments,
-                     const std::function<void(const client::Survey::Finding&)>& visit) {
+                     const std::function<void(const client::Survey::Finding&)>& visit,
+                     std::span<const NodeId> copy_on) {
   std::set<NodeId> silent;
   client::Survey survey(
       links, map, [&](NodeId other) { return map->up(other) && !silent.contains(other); },
@@ -32,7 +33,7 @@ void survey_segments(client::Links& links, const std::shared_ptr<const commit::C
           visit(finding);
         }
       });
-  for (const format::SegmentRef& segment : segments) survey.add(segment);
+  for (const format::SegmentRef& segment : segments) survey.add(segment, true, copy_on);
   survey.settle();
 }
 

@@ -18,7 +18,8 @@ void visit_portion(const commit::Portion& portion, client::SegmentReader& reader
 /// Asks the nodes that are up what they hold of each. One that does not answer is not asked again.
 void survey_segments(client::Links& links, const std::shared_ptr<const commit::ClusterMap>& map,
                      const std::vector<format::SegmentRef>& segments,
-                     const std::function<void(const client::Survey::Finding&)>& visit);
+                     const std::function<void(const client::Survey::Finding&)>& visit,
+                     std::span<const NodeId> copy_on = {});
 
 /// Throws Lost if the frames are a remnant's, which must never pass for the segment. See
 /// recovery/remnants.hpp.

@@ -8,6 +8,7 @@
 #include "client/cluster/session.hpp"
 #include "client/segments/memory_pool.hpp"
 #include "node/common/answered_looks.hpp"
+#include "node/common/readers_share.hpp"
 #include "node/common/watch.hpp"
 #include "store/disk_set.hpp"
 
@@ -59,6 +60,7 @@ struct Resources {
   std::atomic<bool> misses_disk = false;    ///< A shard that it lacks may only be out of reach.
   AddressBook book{membership_of(config)};  ///< For the catalog. It learns only what is on this disk.
   AnsweredLooks answered_looks;
+  ReadersShare readers_share;
 
   const std::unique_ptr<archive::Archive> archive;
   store::DiskSet store;

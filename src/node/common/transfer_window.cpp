@@ -45,7 +45,7 @@ void TransferWindow::count(const Running& transfer, std::uint64_t arrived_bytes)
   if (arrived_bytes == 0) return;
   const Instant now = Clock::now();
   const Millis age = std::chrono::ceil<Millis>(now - transfer.began);
-  delay_ = std::min(delay_.value_or(shape_.longest_delay), age);
+  delay_ = std::min({delay_.value_or(age), age, std::max(shape_.longest_delay, round_trip_.load() * 3 / 2)});
   arrivals_.add(arrived_bytes, Millis(age.count() * arrived_bytes / transfer.bytes), span(), now);
 }
 

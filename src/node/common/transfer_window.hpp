@@ -65,6 +65,8 @@ class TransferWindow {
   /// The transfer must not throw, and counts until it returns. After stop, it is dropped. An owner's
   /// transfers start by their `place`, and then as they came.
   void run(std::uint64_t bytes, Owner owner, Transfer transfer, std::uint64_t place = 0);
+  /// A request without a body has taken this long, so a transfer that waits for two of them is only distant.
+  void note_round_trip(Millis time) { round_trip_ = time; }
   /// Of the running transfers.
   std::uint64_t slowest_bytes_per_s();
   /// The bytes of all transfers that are queued or running.
@@ -92,6 +94,7 @@ class TransferWindow {
   const Shape shape_;
   std::atomic<std::uint64_t> backlog_ = 0;
   std::atomic<std::size_t> queued_ = 0;
+  std::atomic<Millis> round_trip_{0ms};
   std::mutex mutex_;
   FairQueue<Queued> queue_;
   Arrivals arrivals_;

@@ -21,6 +21,10 @@ constexpr Millis longest_rest = 100ms;
 constexpr Millis time_per_version = 16ms;
 constexpr std::uint64_t bytes_per_ms = MiB;
 constexpr std::size_t least_ahead = 16;
+// Small versions go much faster than that, so the question grows with what puts have just evicted.
+constexpr Millis evictions_count_for = 1s;
+constexpr std::size_t ahead_per_evicted = 4;
+constexpr std::size_t most_ahead = 1024;
 
 bool restart_needs(const commit::Answer& answer, TxnId txn) {
   return answer.spared.contains(txn) || answer.bases.contains(txn);
@@ -71,8 +75,10 @@ store::Eviction EvictionGuard::may_evict(TxnId txn) {
   if (!evicts()) cleared_.clear();  // Those looks were made for an earlier need.
   evicts_until_ = now + eviction_lasts;
   wanted_.notify_one();
-  if (const auto until = cleared_.find(txn); until != cleared_.end() && now < until->second)
+  if (const auto until = cleared_.find(txn); until != cleared_.end() && now < until->second) {
+    evicted_[txn] = now;
     return store::Eviction::cleared;
+  }
   if (awaited_.empty()) awaited_since_ = now;
   unasked_ |= awaited_.insert_or_assign(txn, now).second;
   const bool silent = now - std::max(awaited_since_, answered_at_) > longest_silence;
@@ -87,10 +93,13 @@ commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& sto
     if (stop.stop_requested()) return {};
   }
   review_at_ = after(review_period);
+  std::erase_if(evicted_, [](const auto& last) { return Clock::now() > last.second + evictions_count_for; });
   std::set<TxnId> soon;
   if (evicts()) {
     const std::uint64_t bytes = foresight_.count() * bytes_per_ms;
-    const auto most = std::max<std::size_t>(foresight_ / time_per_version, least_ahead);
+    const auto most =
+        std::clamp(std::max<std::size_t>(foresight_ / time_per_version, ahead_per_evicted * evicted_.size()),
+                   least_ahead, most_ahead);
     lock.unlock();
     soon = node_.store.next_evicted(bytes, most);
     lock.lock();
@@ -168,6 +177,7 @@ bool EvictionGuard::ask(const commit::query::MayEvict& question, const std::stop
   for (const auto& [txn, time] : answer.cleared) last[txn] = false;
   node_.store.evict_last(last);
   node_.store.spare_from_readers(answer.spared);
+  node_.readers_share.set(answer.readers_bytes_per_s, answer.restarting);
   note_leases(question, answer);
   if (!make_room(answer)) return review_room(), false;
   const auto is_cleared = [&](TxnId txn) { return answer.cleared.contains(txn); };

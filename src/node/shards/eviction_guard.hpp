@@ -49,6 +49,7 @@ class EvictionGuard {
   mutable std::mutex mutex_;  ///< Taken under a store's lock, so no store is called under it.
   std::condition_variable_any wanted_;
   std::map<TxnId, Instant> cleared_;  ///< Until when.
+  std::map<TxnId, Instant> evicted_;  ///< When a put last took its room.
   std::map<TxnId, bool> surplus_;
   std::set<TxnId> owed_;                ///< As of the last answer.
   std::map<TxnId, Instant> reprieved_;  ///< Surplus that a restart needs, and until when that is believed.

@@ -143,6 +143,8 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const Millis patience = std::max(request.patience, shortest_patience);
   if (patience < longest_patience_.load()) done = impatience_.bound(patience, std::move(done));
   const bool small = request.priority == Priority::small_read && fetched == range;
+  if (client == Owner::none || !node_.readers_share.limits(range.segment.id.pack.txn))
+    node_.readers_share.make_way();
   const auto pass_on = [=, this](const FetchCache::Publish& publish, const Buffer& record) {
     // The readers have their bytes whether or not the copy can be kept.
     publish(record.slice(format::shard_header_bytes, fetched.length));
@@ -157,6 +159,7 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
     const auto reserve = [&] {
       if (!small && !memory) memory = await_share(fetch_memory_, fetched.length);
     };
+    await_readers_share(small, fetched.length);
     pass_on(publish, fetch_rest(fetched, known, due, patience, progress, reserve));
   };
   const bool is_new =
@@ -223,6 +226,13 @@ void Stager::verify(const format::SegmentRef& segment, Millis patience) {
   raise(record.failure());
 }
 
+// The share is set only while the drain moves, so the archive answers.
+void Stager::await_readers_share(bool small, std::uint64_t bytes) {
+  const ReadersShare::Place place = node_.readers_share.join(small, bytes);
+  while (!unanswered_ && !node_.readers_share.may_start(place) && sleep_for(20ms, node_.stop()))
+    impatience_.heard();
+}
+
 archive::Patience Stager::fetch_patience(Millis patience, const TransferWindow::Progress& progress) {
   return {std::min(patience, longest_patience_.load()), watch_.until_fault(),
           [this, progress](std::uint64_t bytes) {
@@ -244,7 +254,9 @@ std::size_t Stager::fetch_run(const std::vector<SpanQueue::Fetch>& run,
   if (unanswered_) return 0;
   std::vector<format::FrameRef> ranges;
   ranges.reserve(run.size());
-  for (const SpanQueue::Fetch& one : run) ranges.push_back(whole(one.segment));
+  std::uint64_t bytes = 0;
+  for (const SpanQueue::Fetch& one : run) bytes += ranges.emplace_back(whole(one.segment)).length;
+  await_readers_share(false, bytes);
   std::size_t next = 0;
   Budget::Share memory;
   const auto reserve = [&] { memory = await_share(fetch_memory_, run[next].segment.length); };
@@ -358,8 +370,10 @@ void Stager::check_due(Instant due) const {
 }
 
 bool Stager::has_room(const format::SegmentRef& segment, std::uint64_t coming_bytes) const {
+  // A restart point's copies may take the room ahead, but would be read back while the next version waits.
+  const TxnId txn = segment.id.pack.txn;
   const bool fits = keeping_bytes_ + coming_bytes + format::disk_bytes(segment.length) <=
-                    node_.store.room_for_readers(segment.id.pack.txn);
+                    node_.store.room_for_readers(node_.readers_share.limits(txn) ? TxnId::none : txn);
   if (!fits) lacks_room_();
   return fits;
 }

@@ -36,6 +36,7 @@ class Stager {
   bool stage(const format::SegmentRef& segment, Millis patience);
   /// Throws Io if the segment keeps giving errors in an archive that answers.
   void verify(const format::SegmentRef& segment, Millis patience);
+  void await_readers_share(bool small, std::uint64_t bytes);
   archive::Patience fetch_patience(Millis patience, const TransferWindow::Progress& progress = {});
   /// Returns the frames after room for a shard's header. Throws NotFound or Corrupt if the archive lacks
   /// them.

@@ -90,6 +90,7 @@ class PackChecker::Work {
         return !task_.reads_exposed || finding.copy || safe_holding(*map, finding).has_value();
       });
     }
+    if (task_.only_buffered) needed = not_wholly_evicted(needed);
     std::map<TxnId, Packs> lacking = find_lacking(needed);
     for (auto& [owner, packs] : lacking) {
       // An upload would wait for its turn behind all that the buffer does have.
@@ -305,14 +306,37 @@ class PackChecker::Work {
 
   // Leaves out the segments of which the nodes have `enough`.
   Packs unbuffered(const Packs& needed, const std::shared_ptr<const commit::ClusterMap>& map,
-                   const std::function<bool(const client::Survey::Finding&)>& enough) {
+                   const std::function<bool(const client::Survey::Finding&)>& enough,
+                   std::span<const NodeId> copy_on = {}) {
     Packs rest;
     std::vector<format::SegmentRef> segments;
     std::ranges::copy(needed | std::views::values | std::views::join, std::back_inserter(segments));
-    survey_segments(node().links(), map, segments, [&](const client::Survey::Finding& finding) {
-      if (!enough(finding)) rest[finding.segment.id.pack].push_back(finding.segment);
-    });
+    survey_segments(
+        node().links(), map, segments,
+        [&](const client::Survey::Finding& finding) {
+          if (!enough(finding)) rest[finding.segment.id.pack].push_back(finding.segment);
+        },
+        copy_on);
     return rest;
+  }
+
+  // A read-back guards what the buffer is to give up, which may be only the few copies that a reader has
+  // left.
+  Packs not_wholly_evicted(const Packs& needed) {
+    const auto map = node().links().map();
+    if (!map->down_nodes().empty()) return needed;
+    const auto may_be_held = [](const client::Survey::Finding& finding) {
+      return finding.held != 0 || finding.doubtful != 0 || finding.copy || !finding.unanswered.empty();
+    };
+    const Packs shardless = unbuffered(needed, map, may_be_held);
+    const std::vector<NodeId> all = present_nodes(*node().links().book().read());
+    Packs left = needed;
+    for (const auto& [id, gone] : unbuffered(shardless, map, may_be_held, all)) {
+      const std::set<format::SegmentRef> evicted(gone.begin(), gone.end());
+      std::erase_if(left.at(id), [&](const format::SegmentRef& one) { return evicted.contains(one); });
+      if (left.at(id).empty()) left.erase(id);
+    }
+    return left;
   }
 
   // Adds a lacking pack of each version that has none among the findings yet.
@@ -418,7 +442,8 @@ class PackChecker::Work {
         if (unread || archived.code() == Errc::unavailable) failed_.insert(pack);
         if (!archived.value()) lacking[pack.first.txn].insert(pack);
       };
-      jobs.push_back({reads(pack.first) || task_.mends ? limits::segment_bytes : 0, look});
+      const std::size_t longest = std::ranges::max(pack.second, {}, &format::SegmentRef::length).length;
+      jobs.push_back({reads(pack.first) || task_.mends ? longest : 0, look});
     }
     run_all(jobs);
     return lacking;

@@ -160,6 +160,25 @@ TEST_F(Advising, TheNextVersionGathersEarlyButUploadsOnlyWhenTheLinkHasRoom) {
   EXPECT_TRUE(rig.held.empty());
 }
 
+TEST_F(Advising, TheNextVersionUploadsJustBeforeTheLastBytesOfTheOneBefore) {
+  commit(1, 800 * MiB, 800 * MiB);
+  commit(2, 800 * MiB, 800 * MiB);
+  drain_for(7500ms, 100 * MiB);
+  EXPECT_EQ(rig.held.size(), Rig::nodes);
+  drain_for(500ms, 100 * MiB);
+  EXPECT_TRUE(rig.held.empty()) << "the archive would idle until it has answered for the last packs";
+}
+
+TEST_F(Advising, ReadersGetAnEighthOfADrainThatIsBehind) {
+  commit(1, limit / 4, limit / 4);
+  drain_for(3s, 32 * MiB);
+  EXPECT_EQ(rig.ask(query::MayEvict{}).readers_bytes_per_s, 0U);
+  commit(2, limit / 4, limit / 4);
+  EXPECT_NEAR(rig.ask(query::MayEvict{}).readers_bytes_per_s, 4 * MiB / Rig::nodes, 100 * KiB);
+  drain_for(15s, 0);
+  EXPECT_EQ(rig.ask(query::MayEvict{}).readers_bytes_per_s, 0U) << "a drain that stands still needs no share";
+}
+
 TEST_F(Advising, TheNextVersionIsNotHeldForLongerThanNodesWait) {
   commit(1, 800 * MiB, 800 * MiB);
   commit(2, 800 * MiB, 800 * MiB);
