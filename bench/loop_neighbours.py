@@ -40,7 +40,7 @@ def write_finished(store: cairn.Store, number: int, size: int) -> None:
 
 def read(number: int, cells: bool, blocks: list[list[bytes]], stop: threading.Event) -> list[float]:
     """Returns how long each read took."""
-    times = []
+    times: list[float] = []
     draw = random.Random(number)
     with cairn.connect() as store:
         version = store.run(f"old/{number % OLD_RUNS}").open(1)

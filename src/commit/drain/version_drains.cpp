@@ -137,6 +137,10 @@ void VersionDrains::start(const Record& record, Phase phase) {
     // Ahead of later versions, its endless tries would keep all of the nodes' uploads.
     const std::uint64_t order =
         uploads.failed_to_read() ? state_.ledger.unpersisted().rbegin()->first : state_.ledger.at(txn).order;
+    const std::size_t nodes =
+        std::min(uploads.lanes(), std::max<std::size_t>(state_.roster.up_nodes().size(), 1));
+    // The archive may have slowed since the drain was last busy.
+    const bool follows_on = state_.ledger.unpersisted().size() > 1;
     return DrainTask{.portion = {.root = portion.root, .stretch = portion.stretch},
                      .share = portion.part,
                      .shares = portion.parts,
@@ -145,12 +149,13 @@ void VersionDrains::start(const Record& record, Phase phase) {
                      .log_end = state_.ledger.cluster().log_position,
                      .lane = std::hash<std::string>()(run),
                      .beside = sent_beside(run, 1) > 0,
-                     .order = order};
+                     .order = order,
+                     .bytes_per_s = follows_on ? state_.drain_bytes_per_s / nodes : 0};
   };
   // A node starts only four uploads at first, and each rank has a pack however little it wrote.
-  const std::size_t nodes = 1 + record.totals.stored_bytes / (16 * MiB) + record.ranks / 3;
+  const std::size_t shares = 1 + record.totals.stored_bytes / (16 * MiB) + record.ranks / 3;
   drain.phase = phase;
-  drain.uploads.emplace(record.root, segments_of(record), std::min(nodes, state_.roster.up_nodes().size()),
+  drain.uploads.emplace(record.root, segments_of(record), std::min(shares, state_.roster.up_nodes().size()),
                         make);
 }
 

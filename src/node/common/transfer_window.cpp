@@ -24,12 +24,13 @@ std::uint64_t TransferWindow::Running::bytes_per_s(Instant now) const {
   return (bytes - burst_bytes) * 1000 / ((now - *burst_ends) / 1ms);
 }
 
-void TransferWindow::run(std::uint64_t bytes, Owner owner, Transfer transfer, std::uint64_t place) {
+void TransferWindow::run(std::uint64_t bytes, Owner owner, Transfer transfer, std::uint64_t place,
+                         std::uint64_t least_bytes) {
   const std::lock_guard lock(mutex_);
   if (backlog_ == 0) delay_.reset();
   backlog_ += bytes;
   ++queued_;
-  queue_.push_in_order(owner, {bytes, owner, std::move(transfer), place}, &Queued::place);
+  queue_.push_in_order(owner, {bytes, owner, std::move(transfer), place, least_bytes}, &Queued::place);
   start_those_that_fit();
 }
 
@@ -70,14 +71,15 @@ void TransferWindow::perform(const Queued& queued, std::list<Running>::iterator 
 
 Millis TransferWindow::span() const { return std::max<Millis>(500ms, 2 * delay_.value_or(0ms)); }
 
-bool TransferWindow::fits(std::uint64_t bytes) const {
+bool TransferWindow::fits(const Queued& next) const {
   if (running_.empty()) return true;
   // What arrives in one delay has been asked for, but takes no memory yet.
   const std::uint64_t awaited = arrivals_.bytes() * delay_.value_or(0ms).count() / span().count();
-  if (running_.size() == shape_.most_streams || running_bytes_ + bytes > shape_.memory_bytes + awaited)
+  if (running_.size() == shape_.most_streams || running_bytes_ + next.bytes > shape_.memory_bytes + awaited)
     return false;
   return running_.size() < shape_.least_streams ||
-         window_used_ + std::min(bytes, stream_bytes) <= stream_bytes + arrivals_.bytes();
+         window_used_ + std::min(next.bytes, stream_bytes) <=
+             stream_bytes + std::max(arrivals_.bytes(), next.least_bytes);
 }
 
 // In plain turns, the owner of the longest transfers would come to have most of the streams.
@@ -88,7 +90,7 @@ const TransferWindow::Queued& TransferWindow::next_in_turn() {
 
 void TransferWindow::start_those_that_fit() {
   arrivals_.forget_old(Clock::now());
-  while (!queue_.empty() && fits(next_in_turn().bytes)) {
+  while (!queue_.empty() && fits(next_in_turn())) {
     --queued_;
     const auto own = running_.insert(running_.end(), Running{queue_.next().bytes, Clock::now()});
     running_for_.insert(queue_.next_owner());

@@ -63,8 +63,9 @@ class TransferWindow {
   explicit TransferWindow(const Shape& shape) : shape_(shape), streams_(shape.most_streams) {}
 
   /// The transfer must not throw, and counts until it returns. After stop, it is dropped. An owner's
-  /// transfers start by their `place`, and then as they came.
-  void run(std::uint64_t bytes, Owner owner, Transfer transfer, std::uint64_t place = 0);
+  /// transfers start by their `place`, and then as they came. For this one, the window has `least_bytes`.
+  void run(std::uint64_t bytes, Owner owner, Transfer transfer, std::uint64_t place = 0,
+           std::uint64_t least_bytes = 0);
   /// A request without a body has taken this long, so a transfer that waits for two of them is only distant.
   void note_round_trip(Millis time) { round_trip_ = time; }
   /// Of the running transfers.
@@ -81,13 +82,14 @@ class TransferWindow {
     Owner owner;
     Transfer transfer;
     std::uint64_t place;
+    std::uint64_t least_bytes;
   };
 
   void perform(const Queued& queued, std::list<Running>::iterator own);
   /// These need the lock.
   void count(const Running& transfer, std::uint64_t arrived_bytes);
   Millis span() const;
-  bool fits(std::uint64_t bytes) const;
+  bool fits(const Queued& next) const;
   const Queued& next_in_turn();
   void start_those_that_fit();
 

@@ -21,6 +21,13 @@ class UploadPauses {
   std::multiset<TxnId> paused_;
 };
 
+/// Where uploads stand among others. See DrainTask.
+struct UploadLine {
+  Owner lane = Owner::none;
+  std::uint64_t order = 0;
+  std::uint64_t bytes_per_s = 0;
+};
+
 /// Uploads that share some memory and a window. Safe on many threads.
 class Uploads {
  public:
@@ -33,7 +40,7 @@ class Uploads {
       Resources& node, client::SegmentReader& reader, const std::vector<commit::Pack>& packs,
       const std::stop_token& stop,
       const std::function<void(const commit::Pack&)>& stored = [](const commit::Pack&) {},
-      Owner lane = Owner::none, std::uint64_t order = 0, bool loose = false);
+      const UploadLine& line = {}, bool loose = false);
   TransferWindow& window() { return window_; }
 
  private:

@@ -488,8 +488,7 @@ class PackChecker::Work {
     std::vector<Pack> segments;
     for (const format::SegmentRef& segment : lacking | std::views::values | std::views::join)
       segments.push_back({segment});
-    checker_.uploads_.send(
-        node(), reader_, segments, patience_.stop, [](const Pack&) {}, Owner::none, 0, true);
+    checker_.uploads_.send(node(), reader_, segments, patience_.stop, [](const Pack&) {}, {}, true);
     lacking.clear();
   }
 

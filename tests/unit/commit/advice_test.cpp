@@ -170,10 +170,10 @@ TEST_F(Advising, TheNextVersionUploadsJustBeforeTheLastBytesOfTheOneBefore) {
 }
 
 TEST_F(Advising, ReadersGetAnEighthOfADrainThatIsBehind) {
-  commit(1, limit / 4, limit / 4);
+  commit(1, limit / 8, limit / 8);
   drain_for(3s, 32 * MiB);
   EXPECT_EQ(rig.ask(query::MayEvict{}).readers_bytes_per_s, 0U);
-  commit(2, limit / 4, limit / 4);
+  commit(2, limit / 8, limit / 8);
   EXPECT_NEAR(rig.ask(query::MayEvict{}).readers_bytes_per_s, 4 * MiB / Rig::nodes, 100 * KiB);
   drain_for(15s, 0);
   EXPECT_EQ(rig.ask(query::MayEvict{}).readers_bytes_per_s, 0U) << "a drain that stands still needs no share";

@@ -22,18 +22,21 @@ TEST(RecentBytes, ForgetsOldArrivals) {
 }
 
 /// Whether exactly `expected` of many transfers run at once, if each shows that much progress as it starts.
-bool runs_at_once(TransferWindow& window, int expected, std::uint64_t bytes,
-                  std::uint64_t progress_bytes = 0) {
+bool runs_at_once(TransferWindow& window, int expected, std::uint64_t bytes, std::uint64_t progress_bytes = 0,
+                  std::uint64_t least_bytes = 0) {
   std::atomic<int> started = 0;
   std::latch queued(1);
   std::latch release(1);
   for (int i = 0; i < 40; ++i) {
-    window.run(bytes, Owner::none, [&](const TransferWindow::Progress& progress) {
-      queued.wait();
-      progress(progress_bytes);
-      ++started;
-      release.wait();
-    });
+    window.run(
+        bytes, Owner::none,
+        [&](const TransferWindow::Progress& progress) {
+          queued.wait();
+          progress(progress_bytes);
+          ++started;
+          release.wait();
+        },
+        0, least_bytes);
   }
   queued.count_down();
   for (const Instant end = after(20s); started < expected && Clock::now() < end;)
@@ -50,6 +53,12 @@ TEST(TransferWindow, GrowsWithTheArchivesRateUpToItsStreams) {
   EXPECT_TRUE(runs_at_once(window, 4, limits::segment_bytes));
   EXPECT_TRUE(runs_at_once(window, 16, 64 * KiB));
   EXPECT_TRUE(runs_at_once(window, 20, 64 * MiB, 64 * MiB));
+}
+
+TEST(TransferWindow, StartsAtTheSizeThatItIsGivenAndDoesNotKeepThat) {
+  TransferWindow window({.least_streams = 4, .most_streams = 20});
+  EXPECT_TRUE(runs_at_once(window, 13, limits::segment_bytes, 0, 12 * MiB));
+  EXPECT_TRUE(runs_at_once(window, 4, limits::segment_bytes));
 }
 
 TEST(TransferWindow, AsksForNoMoreThanItsMemoryUntilBytesArrive) {

@@ -66,9 +66,9 @@ struct World {
 };
 
 /// One cluster's way to the archive. Others may act before each request takes effect, and before its answer.
-class Way final : public archive::Archive {
+class Route final : public archive::Archive {
  public:
-  explicit Way(World& world) : cuts(world.outages), world_(world) {}
+  explicit Route(World& world) : cuts(world.outages), world_(world) {}
 
   bool is_paused() const { return overlaps(pauses, now(), now()); }
   bool was_cut(Millis since) const { return overlaps(cuts, since, now()); }
@@ -310,7 +310,7 @@ class Cluster {
   }
 
   World& world_;
-  Way way_;
+  Route way_;
   archive::Counter own_;
   catalog::Records records_;
   std::shared_ptr<Term> term_;
