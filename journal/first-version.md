@@ -3,7 +3,7 @@
 ## The problem
 
 On real hosts with 64 ranks on 2 cores, a rank's first version of 8 MB cost 66 ms of CPU, and later ones 20. Its stall was 1.5 times theirs, where the goal is 1.15.
-With the spool in memory, a solver lost 0.16 to 0.18 of a blocking commit in its first version, where the goal is 0.10. **Neither goal is met.** No trial here was worth keeping.
+With the spool in memory, a solver lost 0.16 to 0.18 of a blocking commit in its first version, where the goal is 0.10. **Neither goal was met,** and no trial here was worth keeping, until [the last section](#warming-up).
 
 Here 16 or 32 ranks with 8 MB of the Rayleigh-Taylor boxes shared 2 cores, and wrote to 16 nodes in memory, with TLS and uncapped links. The Zen 5 virtual machine had a load of 140 to 330,
 so pages are counted exactly, and times are rough. Nothing here ran on real hosts.
@@ -45,7 +45,7 @@ But the gain comes once, and the put's further waits for the packer come in ever
 | Compress in the put, with no copy | Not built. It still needs four huge pages, and gives up the modelled codec |
 | Call libipsec-mb's cipher without its table | Not built. It would save about 0.5 ms, but the library's header does not declare those functions |
 | Keep a context for our HMACs | Not built. All of them take 0.2 ms |
-| Touch the pages, or connect, in `connect` | That only moves the time out of the measurement |
+| Touch the pages, or connect, in `connect` | That only moves the time out of the measurement. But see below |
 
 **Wrong guesses:** that codec contexts, stacks or barely used huge pages were a large part. The first two are under 1 MiB, and the roofline itself reaches into the fourth huge page.
 
@@ -53,3 +53,22 @@ But the gain comes once, and the put's further waits for the packer come in ever
 
 It was not changed or measured again. A rank of 500 MB [uses 351 MiB](spool.md#measurements) for 321 MiB of frames, so under a tenth of its fresh pages could go, and with them under 0.01 of the 0.16 to 0.18 (computed).
 With 64 MiB and a disk, which touch a fifth as much, a first version loses 0.11 to 0.13.
+
+## Warming up
+
+We had rejected connecting ahead, as it saves no work. [On 250 hosts](where-the-time-goes.md) that proved too narrow a view: 600,000 handshakes at one moment made live nodes look dead, and the first stall was three times a later one.
+The same work, spread over the minutes in which a job computes, harms nothing. Where the solver fills every core it still pays the CPU time, once.
+
+A rank cannot know its group before it knows its rank and job, so the warm-up starts at `restart`, which the manual's programs all call. It then opens one connection or maps one huge page every 150 ms, and waits while the restart's reads go on.
+A version that begins ends it. It maps 10 MiB and not the whole budget, as 128 small ranks would then hold 8 GB that they never use.
+
+128 ranks of 8 MB shared four cores of a machine at a load of 110 to 130, and wrote to 16 nodes with TLS. Three rounds, in turn, of `cairn bench`:
+
+| The writers | First stall, s | Later ones | CPU in the first, s | In later ones |
+|---|---|---|---|---|
+| Begin at once, as the benchmark's always did | 3.3, 2.2, 2.0 | 0.64 to 0.76 | 6.6, 4.5, 4.4 | 1.2 to 1.4 |
+| Meet, and then begin at once (`--compute 0s`) | 1.6, 1.7, 2.0 | 0.56 to 0.78 | 3.2, 3.6, 4.3 | 1.2 to 1.4 |
+| **Meet, and compute for 6 s** | 0.91, 0.75, 1.36 | 0.62 to 0.96 | 1.6, 1.4, 1.7 | 1.1 to 1.3 |
+
+So a third of the first version's extra cost was the benchmark's own: a real program pays for OpenSSL's start and its home at `restart`. The warm-up moves nearly all the rest.
+A job that never calls `restart`, or a command such as `cairn save`, gains nothing.

@@ -15,6 +15,7 @@ std::vector<Parameter> parameters() {
       {"--versions N", "Versions to write [5]"},
       {"--block-size SIZE", "One size for all blocks [mixed sizes]"},
       {"--period TIME", "From one version's start to the next [as soon as its data is ready]"},
+      {"--compute TIME", "Start as a simulation does: meet for a restart, then compute for this long"},
       {"--data KIND", "random, field, or a folder of .npy files [random]"},
       {"--run NAME", "The run to write [a new one]"},
       {"--seed N", "Fixes the data [random]"},
@@ -108,6 +109,7 @@ Plan read_plan(const Arguments& args) {
   read_processes(args, plan);
   plan.run = args.text("--run").value_or("bench-" + random_token(4));
   read_number(args, "--versions", plan.versions, 1, 1'000'000);
+  plan.compute = args.duration("--compute");
   plan.period = args.duration("--period").value_or(plan.period);
   read_number(args, "--faults", plan.faults, 0, 1'000'000);
   plan.async = args.has("--async");

@@ -74,7 +74,8 @@ class Job {
  private:
   void write_versions() {
     fleet_.run(Role::writer, Step::hire, writing_job_);
-    Instant due = Clock::now();
+    if (plan_.compute) fleet_.run(Role::writer, Step::meet);
+    Instant due = after(plan_.compute.value_or(0ms));
     for (std::uint32_t i = 0; i < plan_.versions; ++i) {
       fleet_.run(Role::writer, Step::generate, first_ + i);
       fleet_.idle_until(due);

@@ -28,7 +28,8 @@ struct Plan {
 
   std::uint32_t versions = 5;
   Millis period{0};
-  std::uint32_t faults = 0;  ///< How many attempts may lose a writer or be aborted.
+  std::optional<Millis> compute;  ///< Between the writers' meeting, if they have one, and the first version.
+  std::uint32_t faults = 0;       ///< How many attempts may lose a writer or be aborted.
   bool async = false;
   std::string spool;
   bool borrow = false;
@@ -67,6 +68,7 @@ enum class Step : std::uint8_t {
   dismiss,   ///< End them.
   finish,    ///< The benchmark succeeded.
   generate,  ///< Writers and loaders: fill memory with the version's bytes.
+  meet,      ///< Writers: claim the run, and read nothing.
   write,     ///< Writers: save that memory as the version.
   copy,      ///< Writers: memcpy it.
   restart,   ///< Loaders: claim the run, and read the version that the store picks.

@@ -98,6 +98,9 @@ class Rank {
       case Step::copy:
         spare_ = own_.memory;
         break;
+      case Step::meet:
+        run_.restart(me_);
+        break;
       case Step::write:
         return write(order, tally);
       case Step::weigh:

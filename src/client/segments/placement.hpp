@@ -7,6 +7,11 @@
 
 namespace cairn::client {
 
+/// A rank keeps it from version to version, and so its connections.
+inline std::uint64_t spread_of(const std::string& job, std::uint32_t rank) {
+  return (std::hash<std::string>()(job) >> 1) + rank;
+}
+
 class Placer {
  public:
   /// Whether the node has lately failed this writer.
@@ -15,6 +20,10 @@ class Placer {
   /// Writers with consecutive `spread` start in different groups.
   Placer(const commit::ClusterMap& map, Suspected suspected, std::uint64_t spread, std::uint32_t writers = 1);
 
+  /// The group in use.
+  const commit::Group& group(const commit::ClusterMap& map) const {
+    return map.groups[spread_ % map.groups.size()];
+  }
   /// How many data shards a large segment would get now. 0 if too few nodes are up.
   std::uint32_t data_shards(const commit::ClusterMap& map);
   /// Empty if too few nodes are up.
