@@ -39,3 +39,9 @@ set(conda ${CMAKE_BINARY_DIR}/conda)
 peer(adios2 ${conda}/lib/libadios2_c_mpi.so ${conda}/lib/libadios2_c.so ${conda}/lib/libmpi.so)
 target_compile_definitions(peer_adios2 PRIVATE ADIOS2_USE_MPI)
 target_compile_options(peer_adios2 PRIVATE -idirafter ${conda}/include)
+
+# No distribution has SCR. Build it with the system's MPI, and give its prefix in CMAKE_PREFIX_PATH.
+find_package(scr QUIET)
+if(scr_FOUND)
+  peer(scr PkgConfig::mpi scr::scr)
+endif()

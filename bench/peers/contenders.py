@@ -59,7 +59,7 @@ def peer(job: Job, name: str, variant: object = "plain", mpirun: Path = Path("/u
     return float(output_of(
         mpirun, "--allow-run-as-root", "--oversubscribe", "--bind-to", "none", "--mca", "pml", "ob1",
         "--mca", "btl", "self,vader", "--mca", "mpi_yield_when_idle", 1, "-n", job.ranks,
-        job.build / f"bin/peer_{name}", folder, variant, job.data, job.size, job.block_size, job.seed))
+        job.build / f"bin/peer_{name}", folder, variant, job.data, job.size, job.block_size, job.seed, 0))
 
 
 def rados(job: Job) -> float:

@@ -45,19 +45,20 @@ void drop_cached_pages(const Setting& setting) {
 }
 
 void run(const std::vector<std::string>& words) {
-  if (words.size() != 6) fail(Errc::invalid, "it takes FOLDER VARIANT DATA BYTES BLOCK_SIZE SEED");
+  if (words.size() != 7) fail(Errc::invalid, "it takes FOLDER VARIANT DATA BYTES BLOCK_SIZE SEED UNEVEN");
   int rank = 0;
   int ranks = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &ranks);
   const Setting setting{static_cast<std::uint32_t>(rank), static_cast<std::uint32_t>(ranks), words[0],
                         words[1]};
-  const cli::bench::Workload workload({.seed = parse_unsigned(words[5], "the seed"),
-                                       .ranks = setting.ranks,
-                                       .uneven_percent = 0,
-                                       .bytes = parse_size(words[3]),
-                                       .block_size = parse_size(words[4]),
-                                       .data = words[2]});
+  const cli::bench::Workload workload(
+      {.seed = parse_unsigned(words[5], "the seed"),
+       .ranks = setting.ranks,
+       .uneven_percent = static_cast<std::uint32_t>(parse_unsigned(words[6], "the unevenness")),
+       .bytes = parse_size(words[3]),
+       .block_size = parse_size(words[4]),
+       .data = words[2]});
   Part part(workload, setting.rank);
   part.fill();
 
