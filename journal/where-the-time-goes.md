@@ -6,7 +6,7 @@
 2. Is the difference work, a tail, or waiting? Which hosts are last, and why?
 3. What do this round's changes do to each of those?
 
-Sixteen machines rehearse the scripts, and give the yardstick for one host.
+Sixteen machines rehearse the scripts, and give the yardstick for one host. Thirty-two, the fewest with more than one group, then show whether detours end the tail of hosts that lack CPU, which one machine cannot starve apart from its kernel.
 
 ## Method
 
