@@ -10,7 +10,8 @@ Catalog::Catalog(const ClusterConfig& config, const AddressBook& book, NodeId se
       ask_archive_(std::move(ask_archive)),
       replica_(config, self, router),
       node_check_(std::make_shared<NodeCheck>(book.configured(), config.name)),
-      proposer_(self, config.replace_after, {}, config.job ? config.job->incarnation : 1) {}
+      proposer_(self, config.replace_after, {}, config.job ? config.job->incarnation : 1,
+                config.job ? Founding::by_each : Founding::by_first) {}
 
 template <class Event>
 void Catalog::feed(const Event& event) {
@@ -22,6 +23,7 @@ void Catalog::feed(const Event& event) {
   };
   const auto before = awaited();
   event();
+  if (proposer_.next_tick() < tick_period_) hurried_.notify_one();
   if (awaited() != before) changed_.notify_all();
   send_calls(lock);
 }
@@ -35,6 +37,12 @@ void Catalog::send_calls(std::unique_lock<std::mutex>& lock) {
       const auto reply = result.ok() ? std::optional(std::move(result.value())) : std::nullopt;
       feed([&] { proposer_.receive(node, ticket, reply); });
     };
+    if (call.request.to == self_ && std::holds_alternative<Poll>(call.request.body)) {
+      if (auto reply = replica_.poll()) {
+        done(std::move(*reply));
+        continue;
+      }
+    }
     auto link = attempt([&] { return channel(call.request); });
     if (!link.ok()) {
       done(link.failure());
@@ -62,9 +70,14 @@ std::future<Result<Reply>> Catalog::ask(const Request& request, Millis timeout) 
 void Catalog::start() {
   tick(0ms);
   ticker_ = start_thread([this](const std::stop_token& stop) {
-    for (Instant ticked = Clock::now(); sleep_for(timing::tick, stop);) {
+    for (Instant ticked = Clock::now();;) {
+      std::unique_lock lock(mutex_);
+      const Millis period = tick_period_ = proposer_.next_tick();
+      hurried_.wait_for(lock, stop, period, [&] { return proposer_.next_tick() < period; });
+      lock.unlock();
+      if (stop.stop_requested()) return;
       const auto elapsed = std::chrono::floor<Millis>(Clock::now() - ticked);
-      note_lag(ticked + timing::tick);
+      note_lag(ticked + period);
       ticked += elapsed;
       tick(elapsed);
     }

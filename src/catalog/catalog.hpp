@@ -77,6 +77,8 @@ class Catalog {
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
+  std::condition_variable_any hurried_;
+  Millis tick_period_{0};
   Proposer proposer_;
   Claim claim_;  ///< The last that await_claim returned.
   bool withdrawn_ = false;

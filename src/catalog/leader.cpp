@@ -155,7 +155,8 @@ void Leader::check(NodeId node, Follower& follower, Calls& calls, Millis now) {
   follower.checking =
       calls.send(node, follower.life.value_or(Life{}), Check{ballot(), note_, full_strength_});
   follower.next_beat =
-      now + (head_.seats.contains(node) || node == self_ ? timing::member_beat : timing::other_beat);
+      now + (head_.seats.contains(node) || node == self_ ? timing::member_beat
+                                                         : timing::other_beat_among(followers_.size()));
 }
 
 void Leader::hasten_beats() {
@@ -243,6 +244,12 @@ void Leader::release(std::optional<NodeId> successor, Calls& calls) {
 bool Leader::has_outsider() const {
   return std::ranges::any_of(followers_,
                              [](const auto& entry) { return entry.second.up && entry.second.outside; });
+}
+
+bool Leader::misses_outsider() const {
+  return std::ranges::any_of(followers_, [this](const auto& entry) {
+    return entry.second.up && entry.second.outside && head_.seats.contains(entry.first);
+  });
 }
 
 std::optional<NodeId> Leader::successor(const Membership& members) const {

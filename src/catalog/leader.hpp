@@ -43,6 +43,8 @@ class Leader {
   bool includes(NodeId node) const { return followers_.contains(node) && followers_.at(node).life; }
   /// Whether a node answers, but is outside the ballot.
   bool has_outsider() const;
+  /// One that has a seat.
+  bool misses_outsider() const;
   /// An active member that could take over.
   std::optional<NodeId> successor(const Membership& members) const;
 

@@ -29,14 +29,21 @@ struct CatalogStatus {
   std::vector<NodeId> seats;     ///< Only at the leader, and only while they are not changing.
 };
 
+enum class Founding : std::uint8_t {
+  by_first,  ///< The first seat does it, once all seats answer and the archive is unused.
+  by_each,   ///< Each seat does it for itself. Only for nodes that start once, on folders made for them.
+};
+
 class Proposer {
  public:
   /// Blank nodes found the incarnation `founds`. Any but the first must have won its verdict.
-  Proposer(NodeId self, Millis replace_after, Sizes sizes = {}, Incarnation founds = 1)
-      : replace_after_(replace_after), sizes_(sizes), founds_(founds), calls_(self) {}
+  Proposer(NodeId self, Millis replace_after, Sizes sizes = {}, Incarnation founds = 1,
+           Founding founding = Founding::by_first)
+      : replace_after_(replace_after), sizes_(sizes), founds_(founds), founding_(founding), calls_(self) {}
 
-  /// Call it every timing::tick, and before anything else.
+  /// Call it before anything else, and then as `next_tick` says.
   void tick(Millis elapsed, std::shared_ptr<const Membership> members);
+  Millis next_tick() const;
   /// Since 1970. Only the ballot of an election in Doubt depends on it.
   void set_date(Millis date) { date_ = std::max(date, 0ms); }
   /// This node's own; see Signs.
@@ -97,6 +104,7 @@ class Proposer {
   Millis replace_after_;
   Sizes sizes_;
   Incarnation founds_;
+  Founding founding_;
   Calls calls_;
   Millis date_{0};
   Millis now_{0};

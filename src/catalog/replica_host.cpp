@@ -45,6 +45,12 @@ void ReplicaHost::receive(Request request, net::Call<Request> call) {
   });
 }
 
+std::optional<Reply> ReplicaHost::poll() {
+  const std::lock_guard lock(mutex_);
+  if (queued_ > 0 || !replica_) return std::nullopt;
+  return consult({self_, self_, {}, Poll{}}, nullptr);
+}
+
 std::string ReplicaHost::trouble() const {
   const std::lock_guard lock(mutex_);
   return trouble_;
@@ -69,7 +75,7 @@ Reply ReplicaHost::consult(const Request& request, const std::shared_ptr<net::Pe
   const auto before = replica_->heard();
   Reply reply = replica_->answer(request, now());
   if (replica_->heard() != before) leader_.reset();
-  if (replica_->heard() == request.from && !is_bulk(request.body)) {
+  if (from && replica_->heard() == request.from && !is_bulk(request.body)) {
     leader_ = from;
     leader_id_ = from->id();
   }

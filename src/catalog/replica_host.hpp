@@ -22,6 +22,8 @@ class ReplicaHost final : private Witness {
   std::uint64_t times_called() const { return times_called_; }
   /// A caller's connection has ended.
   void disconnected(std::uint64_t peer);
+  /// Its own node's poll, with no trip through the network. Empty if that would have to wait.
+  std::optional<Reply> poll();
 
  private:
   void receive(Request request, net::Call<Request> call);

@@ -12,9 +12,14 @@ namespace timing {
 constexpr Millis tick = 20ms;
 /// A proposer's clock gains at most this from one tick, so that its own pause condemns no one else.
 constexpr Millis longest_tick = 200ms;
+/// For a node with no seat, while it hears a sound catalog.
+constexpr Millis idle_tick = 1s;
 
 constexpr Millis member_beat = 100ms;
 constexpr Millis other_beat = 300ms;
+inline Millis other_beat_among(std::size_t nodes) {
+  return std::max(other_beat, silence_among(nodes, 200ms));
+}
 constexpr Millis note_period = 1s;
 
 constexpr Millis loyalty = 300ms;  ///< After hearing from a coordinator, a node refuses others' polls.

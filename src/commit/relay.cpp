@@ -247,6 +247,12 @@ void Relay::sweep() {
   for (const PartyId party : silent) lose(party);
 }
 
+Millis Relay::rest() const {
+  if (!entries_.empty() || !results_.empty() || owes_batch_ || crowd_waits_) return 0ms;
+  const Millis beat = timing::node_beat_among(map_.nodes.size());
+  return term_ == 0 ? beat : std::max(0ms, beaten_ + beat - now_);
+}
+
 bool Relay::heartbeat_due() const {
   return term_ != 0 && (mark_.number == 0 || now_ - beaten_ >= timing::node_beat_among(map_.nodes.size()));
 }

@@ -48,8 +48,10 @@ class Relay {
   void keys_arrived(PartyId party, bool all, bool revised = false);
   void finished(TaskId task, TaskResult result);
 
-  /// Call it every few tens of milliseconds.
+  /// Call it every few tens of milliseconds, or after its rest.
   void pass(Millis elapsed);
+  /// For how long it has nothing to do, unless something comes.
+  Millis rest() const;
   /// Takes the coordinator's signs, and this node's own lag.
   void note(Signs coordinator, Millis lag) { signs_ = coordinator, lag_ = lag; }
   /// Whether the next take wants fresh facts.

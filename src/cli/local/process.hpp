@@ -38,7 +38,9 @@ class Process {
   friend void stop(const std::vector<Process>& processes, Millis grace);
   std::optional<pid_t> recorded_group() const;
   bool is_ours(pid_t pid) const;
-  /// For one that does not run here. Every host sees the lock that a running one has on its log.
+  /// Every host sees the lock that a running one has on its log.
+  bool holds_log() const;
+  /// For one that does not run here.
   void check_not_elsewhere() const;
 
   std::string name_;

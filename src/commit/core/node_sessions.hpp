@@ -154,6 +154,7 @@ class NodeSessions {
   std::set<NodeId> set_aside_;  ///< They count as down while their disks hang, or others cannot reach them.
   std::uint64_t upheavals_ = 1;
   std::uint64_t told_upheavals_ = 0;
+  Millis calm_at_{0};
   std::uint64_t damages_ = 0;
   std::uint64_t lost_disks_ = 0;
   std::uint64_t resizings_ = 0;

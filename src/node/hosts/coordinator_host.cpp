@@ -5,6 +5,7 @@
 #include "commit/protocol/timing.hpp"
 #include "monitor/log.hpp"
 #include "node/hosts/bootstrap.hpp"
+#include "node/identity/neighbours.hpp"
 #include "node/shards/inventories.hpp"
 
 namespace cairn::node {
@@ -139,7 +140,11 @@ void CoordinatorHost::hand_over() {
 
 void CoordinatorHost::run(const std::stop_token& stop) {
   while (!stop.stop_requested()) {
-    const auto claim = catalog_.await_claim(search_period, stop);
+    // It has nothing to look for until its coordinator has been silent for that long.
+    const RelayHost::Contact contact = relay_.contact();
+    const Millis limit = silence_among(node_.links().size(), commit::timing::coordinator_silence);
+    const Millis rest = contact.coordinator.term == 0 ? 0ms : limit - contact.silence;
+    const auto claim = catalog_.await_claim(std::max(search_period, rest), stop);
     if (!claim) {
       find_coordinator();
       continue;
@@ -162,12 +167,14 @@ void CoordinatorHost::find_coordinator() {
   const RelayHost::Contact contact = relay_.contact();
   const auto leader = catalog_.status().leader;
   const Millis limit = silence_among(node_.links().size(), commit::timing::coordinator_silence);
-  if (contact.silence <
-      (leader == contact.coordinator.coordinator ? patience(limit, contact.signs) : limit)) {
+  if (contact.coordinator.term != 0 &&
+      contact.silence <
+          (leader == contact.coordinator.coordinator ? patience(limit, contact.signs) : limit)) {
     const std::lock_guard lock(mutex_);
     return trouble_.clear();
   }
   client::Links& links = node_.links();
+  if (!leader && !has_turn(links.size(), search_period)) return;
   links.call(leader && *leader < links.size() ? *leader : links.any_node(), Lane::small, FindCoordinator{},
              {patience(probe_wait, {own_lag()}), 1s, true}, [this](Result<std::optional<Announce>> answer) {
                if (answer.ok() && answer.value()) relay_.follow(*answer.value());

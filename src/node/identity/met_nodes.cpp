@@ -32,8 +32,12 @@ void MetNodes::note(const commit::ClusterMap& map) {
   const std::lock_guard lock(mutex_);
   const std::size_t before = met_.size();
   if (node_.config.job || (before == map.nodes.size() && (met_.empty() || *met_.rbegin() < before))) return;
+  auto next = met_.begin();
   for (NodeId node = 0; node < map.nodes.size(); ++node) {
-    if (map.up(node)) met_.insert(node);
+    if (next != met_.end() && *next == node)
+      ++next;
+    else if (map.up(node))
+      met_.insert(next, node);
   }
   if (met_.size() != before) chores_.run(file_, [this] { write_file_durably(file_, seal(met())); });
 }

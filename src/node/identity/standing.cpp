@@ -2,7 +2,9 @@
 
 #include <ranges>
 
+#include "catalog/head.hpp"
 #include "node/identity/map_store.hpp"
+#include "node/identity/neighbours.hpp"
 
 namespace cairn::node {
 namespace {
@@ -93,12 +95,16 @@ Peers::Peers(net::Network& network, Membership members, NodeId self, std::string
       answers_{self, std::move(members)},
       check_(std::make_shared<NodeCheck>(answers_.members, cluster)) {}
 
-const Answers& Peers::ask(const Membership& heard) {
+const Answers& Peers::ask(Whom whom, const Membership& heard) {
   Membership& members = answers_.members;
   add_to_members(members, heard);
   for (std::size_t asked = 0; std::exchange(asked, members.size()) != members.size();) {
     std::map<NodeId, std::future<Result<Standing>>> calls;
-    for (const NodeId node : present_nodes(members)) {
+    const std::vector<NodeId> present = present_nodes(members);
+    std::set<NodeId> nodes = neighbours(members, answers_.self);
+    std::ranges::copy(present | std::views::take(whom == Whom::all ? present.size() : catalog::first_seats),
+                      std::inserter(nodes, nodes.end()));
+    for (const NodeId node : nodes) {
       if (node == answers_.self) continue;
       auto& channel = channels_[node];
       if (!channel) {

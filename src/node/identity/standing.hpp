@@ -55,8 +55,13 @@ class Peers {
  public:
   Peers(net::Network& network, Membership members, NodeId self, std::string_view cluster);
 
-  /// Asks them all, and those that `heard` adds.
-  const Answers& ask(const Membership& heard = {});
+  enum class Whom : std::uint8_t {
+    few,  ///< Its neighbours, and the first nodes, which found a cluster.
+    all,
+  };
+
+  /// The list first grows by `heard`.
+  const Answers& ask(Whom whom, const Membership& heard = {});
   const Answers& answers() const { return answers_; }
 
  private:

@@ -7,6 +7,7 @@
 
 #include "node/common/sealed.hpp"
 #include "node/identity/map_store.hpp"
+#include "node/identity/neighbours.hpp"
 #include "upgrade/import.hpp"
 
 namespace cairn::node {
@@ -14,10 +15,13 @@ namespace {
 
 namespace fs = std::filesystem;
 using Phase = Standing::Phase;
+using Whom = Peers::Whom;
 
 constexpr Millis least_rest = 200ms;
 /// All nodes may be waiting, and each asks all.
 constexpr Millis rest_per_node = 10ms;
+
+bool is_small(const Answers& answers) { return present_nodes(answers.members).size() <= most_all_neighbours; }
 
 fs::path word_file(const fs::path& folder) { return folder / "new"; }
 
@@ -69,11 +73,11 @@ class Start::Lobby {
                     .name = name_in(membership_of(config_.nodes), self_, config_.name)});
   }
 
-  const Answers& ask() {
+  const Answers& ask(Whom whom) {
     std::unique_lock lock(mutex_);
     const Membership heard = heard_;
     lock.unlock();
-    return configured.ask(heard);
+    return configured.ask(whom, heard);
   }
 
   bool recovering() const { return recovering_; }
@@ -161,7 +165,8 @@ bool Start::pass(const std::stop_token& stop) {
       const Standing standing{disks_ ? Phase::unconfirmed : Phase::blank, own_name()};
       lobby.wait(why, decision == Decision::await_operator,
                  decision == Decision::await_mount ? std::nullopt : std::optional(standing));
-      sleep_for(std::max(least_rest, rest_per_node * std::ssize(lobby.configured.answers().members)), stop);
+      const auto nodes = std::min(lobby.configured.answers().members.size(), 2 * most_all_neighbours);
+      sleep_for(std::max(least_rest, rest_per_node * static_cast<int>(nodes)), stop);
       continue;
     }
     if (auto& inquiry = inquiries_.at(disks_ ? 1 : 0)) inquiry->end();
@@ -180,7 +185,22 @@ bool Start::pass(const std::stop_token& stop) {
   return false;
 }
 
+// A large cluster's start mostly waits only for the archive or the first nodes, and would never end if all
+// asked all meanwhile. A node that has served is the exception, and a refusal needs everybody's word.
 Decision Start::decide(Lobby& lobby, const std::stop_token& stop) {
+  const Answers& answers = lobby.configured.answers();
+  if (is_small(answers)) return decide(lobby, Whom::all, stop);
+  const Decision first = decide(lobby, Whom::few, stop);
+  if (serves(first)) return first;
+  const Millis rest = rest_per_node * std::ssize(answers.members);
+  if (!asks_all_at_) asks_all_at_ = after(answers.census().met_self ? 0ms : rest);
+  if (Clock::now() < *asks_all_at_ && first != Decision::refuse_founding && !lobby.recovering()) return first;
+  const Decision second = decide(lobby, Whom::all, stop);
+  asks_all_at_ = after(rest);
+  return second;
+}
+
+Decision Start::decide(Lobby& lobby, Whom whom, const std::stop_token& stop) {
   Evidence evidence{
       .for_job = config_.job.has_value(), .marks = claim_.marks, .recovering = lobby.recovering()};
   if (disks_) evidence.contents = names_.empty() ? Contents::nameless : Contents::named;
@@ -191,9 +211,10 @@ Decision Start::decide(Lobby& lobby, const std::stop_token& stop) {
     if (decision == Decision::ask_archive) {
       evidence.archive = ask_archive(stop);
     } else if (decision == Decision::ask_census) {
-      evidence.census = lobby.ask().census();
+      evidence.census = lobby.ask(whom).census();
     } else if (decision == Decision::ask_votes) {
-      evidence.votes = ask_votes(lobby);
+      // The neighbours may all have another cluster's folders.
+      evidence.votes = whom == Whom::all ? ask_votes(lobby) : Votes{};
     } else {
       return decision;
     }
@@ -209,10 +230,10 @@ ArchiveSays Start::ask_archive(const std::stop_token& stop) {
 
 // An old file may list only nodes that have retired. But the map is the folder's word, so it comes second.
 Votes Start::ask_votes(Lobby& lobby) const {
-  const Answers& answers = lobby.ask();
+  const Answers& answers = lobby.ask(Whom::all);
   if (!lobby.mapped) lobby.mapped.emplace(lobby.network, members_in_map(own_, self_), self_, config_.name);
   const bool by_map = !answers.census().any_named && !lobby.mapped->answers().members.empty();
-  return (by_map ? lobby.mapped->ask() : answers).votes(names_);
+  return (by_map ? lobby.mapped->ask(Whom::all) : answers).votes(names_);
 }
 
 std::string Start::explain(Decision decision, const Answers& answers) const {

@@ -31,7 +31,9 @@ class Start {
   void take_folders();
   bool paths_changed() const;
   ClusterName own_name() const;
+  /// Asks few nodes first, and all only if that does not let it serve.
   Decision decide(Lobby& lobby, const std::stop_token& stop);
+  Decision decide(Lobby& lobby, Peers::Whom whom, const std::stop_token& stop);
   ArchiveSays ask_archive(const std::stop_token& stop);
   Votes ask_votes(Lobby& lobby) const;
   /// Why it waits. Throws Refused if that is the decision.
@@ -48,6 +50,7 @@ class Start {
   commit::Ancestors ancestors_;
   std::array<std::optional<ArchiveInquiry>, 2> inquiries_;  ///< About a blank folder, and about the names.
   ArchiveInquiry::Answer archive_;
+  std::optional<Instant> asks_all_at_;
 };
 
 }  // namespace cairn::node

@@ -1,5 +1,5 @@
 // A folder on a bare mount point looks like a wiped one, and the mount would hide whatever it took. It cannot
-// remember anything itself, so the other nodes and the archive remember on which mount each folder lies.
+// remember anything itself, so its node's neighbours, the coordinator and the archive remember its mount.
 // If it has served all the same, as a replaced disk does, the folder that a mount lays over it must wait.
 #pragma once
 
@@ -31,7 +31,7 @@ class FolderMounts {
  public:
   FolderMounts(Resources& node, OwnArchive& archive, const RelayHost& relay, net::Router& router);
 
-  /// For before the node listens. If its folder is new or has moved, this asks the others, and waits.
+  /// For before the node listens. If its folder is new or has moved, this asks its neighbours, and waits.
   void ask_if_new();
   /// Tells every node what the archive remembers of it. Throws as the archive does.
   void recall(const archive::Patience& patience);
@@ -59,6 +59,7 @@ class FolderMounts {
   MountTable news_for(const std::string& address) const;
   void compare_with(const std::vector<NodeId>& nodes);
   std::vector<NodeId> untold() const;
+  bool owes_nodes() const;
   void tell_nodes();
   MountTable read_archive(const archive::Patience& patience);
   bool owes_archive() const;
@@ -89,7 +90,7 @@ class FolderMounts {
 
   FileChores chores_;
   Watch teller_{node_.watches, 0ms, [this](const std::stop_token&) { tell_nodes(); },
-                [this] { return !untold().empty(); }};
+                std::bind_front(&FolderMounts::owes_nodes, this)};
   Watch archiver_{node_.watches, 0ms, std::bind_front(&FolderMounts::tell_archive, this),
                   std::bind_front(&FolderMounts::owes_archive, this)};
   Watch recorded_{node_.watches, 1s, std::bind_front(&FolderMounts::look_for_record, this),
