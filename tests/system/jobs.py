@@ -61,7 +61,8 @@ class Jobs:
                 words = (entry / "cmdline").read_text().split("\0")
                 variables = (entry / "environ").read_text().split("\0")
                 wanted = {f"HOME={self.dir}", *([f"SLURMD_NODENAME={host}"] if host else [])}
-                if words[1:3] in (["job", "--join"], ["node", "--config"]) and wanted <= set(variables):
+                ours = words[1:3] in (["job", "--join"], ["node", "--config"]) or "--leader" in words
+                if ours and wanted <= set(variables):
                     found.append(int(entry.name))
         return found
 

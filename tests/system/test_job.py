@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import stat
+import time
 import tomllib
 from collections.abc import Iterator
 from pathlib import Path
@@ -364,3 +365,15 @@ def test_a_job_that_is_cut_off_from_its_archive_is_not_replaced(jobs: Jobs) -> N
     (jobs.dir / "mended").touch()
     first.finish()
     assert list(jobs.versions()) == [1, 2]
+
+
+@pytest.mark.parametrize(("hosts", "victim"), [(6, "c1"), (6, "c4"), (4, "c2")])
+def test_one_of_the_first_hosts_may_die_before_its_node_starts(jobs: Jobs, hosts: int, victim: str) -> None:
+    job = jobs.start(saves(1), AFTER="go", LATE="c3", **in_slurm(f"c[1-{hosts}]"))
+    wait_for("its offer", lambda: len(list(jobs.disk.iterdir())) == hosts - 1)
+    time.sleep(1)  # If it has not been heard by then, it is only left out.
+    jobs.signal(signal.SIGSTOP, victim)
+    (jobs.dir / "go").touch()
+    job.finish()
+    jobs.signal(signal.SIGKILL)
+    assert jobs.run(resume(1)).err == ""

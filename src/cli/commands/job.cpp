@@ -1,6 +1,7 @@
 #include <ranges>
 
 #include "base/text.hpp"
+#include "base/threads.hpp"
 #include "cli/admin/setup.hpp"
 #include "cli/common/output.hpp"
 #include "cli/job/agent.hpp"
@@ -10,6 +11,9 @@ namespace cairn::cli {
 namespace {
 
 using namespace job;
+
+constexpr std::uint32_t most_hosts = 16'384;
+constexpr std::size_t least_secret_bytes = 16;
 
 int signal_named(std::string_view name) {
   const std::map<std::string_view, int> signals{{"USR1", SIGUSR1}, {"USR2", SIGUSR2}, {"TERM", SIGTERM},
@@ -44,6 +48,24 @@ Request request_of(const Arguments& arguments) {
   return request;
 }
 
+/// For a job that was started on every host.
+std::optional<Invitation> meeting_of(const Arguments& arguments, const Request& request) {
+  if (arguments.has("--leader") != arguments.has("--host-count"))
+    fail(Errc::invalid, "--leader and --host-count go together");
+  if (!arguments.has("--leader")) return std::nullopt;
+  if (arguments.has("--hosts"))
+    fail(Errc::invalid, "with --leader, the hosts are those that join; leave out --hosts");
+  if (const std::uint32_t count = *arguments.small_number("--host-count"); count == 0 || count > most_hosts)
+    fail(Errc::invalid, "--host-count must be 1 to {}", most_hosts);
+  const char* secret = std::getenv(secret_variable);
+  if (secret == nullptr || std::string_view(secret).size() < least_secret_bytes) {
+    fail(Errc::invalid, "--leader needs the same random text of at least {} bytes in ${} on every host",
+         least_secret_bytes, secret_variable);
+  }
+  return Invitation{secret, parse_address(*arguments.text("--leader")), request.fresh.tls, request.folder,
+                    request.interface};
+}
+
 int run_job(const Arguments& arguments) {
   if (!arguments.has("COMMAND")) fail(Errc::invalid, "give the command after --; see cairn job --help");
   Task task{arguments.all("COMMAND"), arguments.small_number("--retries").value_or(0)};
@@ -53,18 +75,36 @@ int run_job(const Arguments& arguments) {
   std::optional<Instant> end;
   if (const auto limit = arguments.duration("--time-limit", 1s)) end = after(*limit);
   const Request request = request_of(arguments);
-  if (!request.fresh.archive.url.starts_with("s3://")) make_folder(request.fresh.archive.url);
+  const auto meeting = meeting_of(arguments, request);
 
   Signals signals;
   signals.listen();
+  std::jthread own_agent;  // It leaves with the rest of the crew.
+  std::unique_ptr<Crew> crew;
+  if (meeting) {
+    const auto join = [&](Signals* own, const std::stop_token& stop) {
+      HostCommand command(task.command, own);
+      return join_job(*meeting, command, request.terms.timeout, stop);
+    };
+    if (!attempt([&] {
+           crew = std::make_unique<Crew>(*meeting, *arguments.small_number("--host-count"));
+         }).ok())
+      return join(&signals, signals.stop());
+    own_agent = start_thread([join](const std::stop_token& stop) {
+      const auto joined = attempt([&] { return join(nullptr, stop); });
+      if (!joined.ok() && joined.code() != Errc::unavailable) tell(joined.failure().message);
+    });
+  }
+  if (!request.fresh.archive.url.starts_with("s3://")) make_folder(request.fresh.archive.url);
   std::optional<JobBuffer> buffer;
-  if (auto started = attempt([&] { buffer.emplace(request, signals); }); !started.ok()) {
+  if (auto started = attempt([&] { buffer.emplace(request, signals, std::move(crew)); }); !started.ok()) {
     if (!signals.stop().stop_requested()) raise(started.failure());
     return signals.exit_code();
   }
   const Countdown countdown(buffer->session(), request.allocation, end, notice, signals.stop());
   auto code = attempt([&] { return supervise(task, *buffer, countdown, signals); });
   buffer->close([&] { return countdown.hurries(); });
+  buffer->crew().set_exit_code(code.value());
   return code.value();
 }
 
@@ -94,6 +134,9 @@ Command job_command() {
                {"--notice TIME", "How long the command may take from that signal to begin saving [1m]"},
                {"--time-limit TIME", "From now [the scheduler's]"},
                {"--timeout TIME", "How long to wait for the archive and the hosts at the start [60s]"},
+               {"--leader HOST:PORT",
+                "Start this command on every host, and they meet there; needs $CAIRN_JOB_SECRET"},
+               {"--host-count N", "With --leader, on how many it is started"},
                {"--join DIR", "Only for the processes that this command launches"},
                {"--launch N", "Likewise"}}),
           {"cairn job --archive ~/melt -- ./solver",

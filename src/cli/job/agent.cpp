@@ -27,6 +27,9 @@ namespace fs = std::filesystem;
 /// A scheduler's SIGTERM reaches some hosts so much later than it has killed the job's process.
 constexpr Millis signal_lag = 2s;
 
+constexpr Millis knock_period = 200ms;
+constexpr Millis glance = 50ms;
+
 std::atomic<bool> terminated = false;
 
 std::set<std::string> addresses_of(const std::string& name) {
@@ -51,8 +54,9 @@ bool proves_death(const Status& failure) {
 
 class Agent {
  public:
-  Agent(const fs::path& shared, Invitation invitation, std::uint32_t launch)
+  Agent(const fs::path& shared, Invitation invitation, std::uint32_t launch, HostCommand* command = nullptr)
       : shared_(shared),
+        command_(command),
         invitation_(std::move(invitation)),
         state_{random_u64(), launch, {.name = listed_name()}},
         network_(invitation_.secret, 1, invitation_.tls),
@@ -64,14 +68,37 @@ class Agent {
   }
   ~Agent() { network_.stop(); }
 
-  void serve() {
+  /// The leader may have yet to start, or be that of the job before.
+  void await_leader(Millis timeout, const std::stop_token& stop) {
+    for (const Instant end = after(timeout);; std::this_thread::sleep_for(knock_period)) {
+      auto orders = report();
+      if (orders.ok() && !orders.value().leave) return;
+      if (orders.ok()) dismiss();
+      const std::string leader = to_string(invitation_.leader);
+      if (orders.code() == Errc::refused)
+        fail(Errc::refused, "the leader at {} refuses this host; check {} and --tls: {}", leader,
+             secret_variable, orders.failure().message);
+      if (Clock::now() < end && !stop.stop_requested()) continue;
+      fail(Errc::unavailable, "the job's leader at {} {}", leader,
+           orders.ok() ? "has all its hosts, or has gone on without this one"
+                       : "does not answer: " + orders.failure().message);
+    }
+  }
+
+  /// Returns the job's exit code, if it has given one.
+  std::optional<int> serve(const std::stop_token& stop = {}) {
+    std::optional<int> exit_code;
     // On the job's own host its death is always seen, and it may be suspended for any time.
     const Millis patience =
         invitation_.leader.host == state_.offer.address.host ? Millis::max() : longest_cut;
-    for (Instant end = after(patience); Clock::now() < end; (void)news_.try_acquire_for(beat_period)) {
+    for (Instant end = after(patience); Clock::now() < end; await_news()) {
+      if (stop.stop_requested() && !state_.has_cluster) break;
       note_ended_nodes();
       auto orders = report();
-      if (orders.ok() && orders.value().leave) break;
+      if (orders.ok() && orders.value().leave) {
+        exit_code = orders.value().exit_code;
+        break;
+      }
       if (!orders.ok() && proves_death(orders.failure())) {
         finish_alone();
         break;
@@ -81,8 +108,9 @@ class Agent {
         continue;
       }
       end = after(patience);
-      if (!started_) start_nodes(orders.value().nodes);
+      follow(orders.value());
     }
+    if (command_ != nullptr) command_->end();
     for (auto& [node, process] : nodes_) process.signal(SIGKILL);
     // A large folder takes a while, and silence would pass for this host's death.
     const auto cleared = std::async(std::launch::async, [this] {
@@ -92,14 +120,42 @@ class Agent {
     while (cleared.wait_for(beat_period) != std::future_status::ready) (void)report();
     state_.left = true;
     (void)report();
+    return exit_code;
   }
 
  private:
+  /// Tells a leader that has no use for it not to wait, and becomes another agent for the next.
+  void dismiss() {
+    state_.left = true;
+    (void)report();
+    state_.left = false;
+    state_.agent = random_u64();
+  }
+
+  void await_news() {
+    if (command_ == nullptr) return (void)news_.try_acquire_for(beat_period);
+    for (const Instant end = after(beat_period);
+         command_->look() == state_.command && Clock::now() < end && !news_.try_acquire_for(glance);)
+      continue;
+    state_.command = command_->look();
+  }
+
+  void follow(const Orders& orders) {
+    if (!orders.cluster.empty()) {
+      write_file_durably(shared_ / cluster_file, orders.cluster);
+      state_.has_cluster = true;
+    }
+    if (!started_) start_nodes(orders.nodes);
+    if (command_ != nullptr) command_->follow(orders.command, shared_);
+  }
+
   Result<Orders> report() { return net::start(*leader_, state_, 2 * beat_period).get(); }
 
   void finish_alone() {
-    if (nodes_.empty() ||
-        !wait_until(after(invitation_.scheduled ? signal_lag : 0ms), [] { return terminated.load(); }))
+    if (command_ != nullptr) command_->end();
+    // One that the job has launched belongs to it, and a user who kills that means these too.
+    if (nodes_.empty() || (command_ == nullptr && !wait_until(after(invitation_.scheduled ? signal_lag : 0ms),
+                                                              [] { return terminated.load(); })))
       return;
     const auto own = nodes_ | std::views::keys;
     // The next job reports what comes of a failure.
@@ -141,6 +197,7 @@ class Agent {
   }
 
   const fs::path shared_;
+  HostCommand* const command_;
   const Invitation invitation_;
   Beat state_;
   local::Ports ports_{true};
@@ -174,6 +231,16 @@ void run_agent(const fs::path& shared, std::uint32_t launch) {
   auto invitation = serial::decode<Invitation>(read_file(shared / invitation_file));
   for (const auto& [name, value] : invitation.variables) setenv(name.c_str(), value.c_str(), 1);
   Agent(shared, std::move(invitation), launch).serve();
+}
+
+int join_job(const Invitation& invitation, HostCommand& command, Millis timeout,
+             const std::stop_token& stop) {
+  const Scratch files(temporary_folder());
+  Agent agent(files.path(), invitation, 0, &command);
+  agent.await_leader(timeout, stop);
+  if (const auto code = agent.serve(stop)) return *code;
+  fail(Errc::unavailable, "the job has failed, or has lost its leader; see what that has said, at {}",
+       to_string(invitation.leader));
 }
 
 }  // namespace cairn::cli::job

@@ -20,6 +20,8 @@ namespace fs = std::filesystem;
 namespace query = commit::query;
 
 constexpr Millis longest_failover = 30s;
+/// With no further node up for this long, the command starts without the rest.
+constexpr Millis longest_lag = 3s;
 
 std::map<std::string, std::string> archive_variables() {
   std::map<std::string, std::string> variables;
@@ -66,18 +68,14 @@ JobBuffer::SharedFolder::~SharedFolder() {
   fs::remove_all(path, ignored);
 }
 
-JobBuffer::JobBuffer(Request request, const Signals& signals)
+JobBuffer::JobBuffer(Request request, const Signals& signals, std::unique_ptr<Crew> crew)
     : request_(std::move(request)),
       signals_(signals),
       claim_(request_.fresh.archive, request_.terms, signals.stop()),
-      shared_(request_.fresh.archive, claim_.job().incarnation, request_.terms.brief) {
+      shared_(request_.fresh.archive, claim_.job().incarnation, request_.terms.brief),
+      crew_(std::move(crew)) {
   const Progress progress("starting the buffer");
-  Invitation invitation{
-      .tls = request_.fresh.tls, .folder = request_.folder, .interface = request_.interface};
-  invitation.scheduled = request_.allocation.has_scheduler();
-  if (invitation.interface.empty() && request_.allocation.is_private()) invitation.interface = "lo";
-  if (request_.fresh.archive.url.starts_with("s3://")) invitation.variables = archive_variables();
-  crew_.emplace(request_.allocation, shared_.path, invitation);
+  if (!crew_) launch_crew();
   const Layout layout = lay_out(crew_->gather(request_.terms.timeout, [&] { check_stop(signals_.stop()); }),
                                 request_.wishes, request_.fresh.protection);
   for (const auto& [why, hosts] : layout.unusable)
@@ -85,10 +83,11 @@ JobBuffer::JobBuffer(Request request, const Signals& signals)
 
   const ClusterConfig config = configure(layout);
   claim_.nodes_start();
-  crew_->start(layout.nodes_of_hosts);
+  crew_->start(layout.nodes_of_hosts, config);
   session_.emplace(config.for_clients(), 1);
   await_service();
   claim_.buffer_serves();
+  await_nodes(config.nodes.size());
   if (claim_.follows_loss()) {
     // The log has kept the places of versions that later ones had passed.
     const client::Patience patience{request_.terms.timeout};
@@ -96,12 +95,22 @@ JobBuffer::JobBuffer(Request request, const Signals& signals)
     client::confirm_report(*session_, patience);
   }
   write_file_durably(client_file(), to_toml(config.for_clients()));
-  const bool is_news = claim_.is_first() || request_.allocation.hosts().size() > 1;
+  const bool is_news =
+      claim_.is_first() || layout.nodes_of_hosts.size() > 1 || request_.allocation.hosts().size() > 1;
   if (layout.hosts < limits::min_nodes && is_news && !request_.terms.brief) {
     tell(fmt::format("with a buffer on {}, a version does not survive the loss of {} until it is persisted",
                      layout.hosts == 1 ? "one host" : fmt::format("only {} hosts", layout.hosts),
                      layout.hosts == 1 ? "that host" : "a host"));
   }
+}
+
+void JobBuffer::launch_crew() {
+  Invitation invitation{
+      .tls = request_.fresh.tls, .folder = request_.folder, .interface = request_.interface};
+  invitation.scheduled = request_.allocation.has_scheduler();
+  if (invitation.interface.empty() && request_.allocation.is_private()) invitation.interface = "lo";
+  if (request_.fresh.archive.url.starts_with("s3://")) invitation.variables = archive_variables();
+  crew_ = std::make_unique<Crew>(request_.allocation, shared_.path, invitation);
 }
 
 fs::path JobBuffer::client_file() const { return shared_.path / client::job_client_file; }
@@ -120,9 +129,11 @@ void JobBuffer::await_service() {
   const auto serves = [&] {
     // To end now would count as a loss, so a signal waits until the buffer can be closed.
     if (signals_.interrupts() > 1) check_stop(signals_.stop());
-    // The catalog is founded on the first five.
-    if (const Crew::Roll roll = crew_->roll();
-        !roll.ended.empty() && roll.ended.begin()->first < catalog::first_seats)
+    // The catalog is founded on all but one of the first five.
+    const Crew::Roll roll = crew_->roll();
+    if (const auto lost =
+            std::ranges::count_if(roll.gone, [](NodeId node) { return node < catalog::first_seats; });
+        lost > 1 && !roll.ended.empty() && roll.ended.begin()->first < catalog::first_seats)
       fail(Errc::io, "node {} does not start: {}", roll.ended.begin()->first, roll.ended.begin()->second);
     auto answer = attempt([&] { return session_->ask(query::Health{}, {0ms}).health; });
     if (!answer.ok()) trouble = answer.failure();
@@ -133,6 +144,20 @@ void JobBuffer::await_service() {
   if (!client::poll(request_.terms.timeout, serves))
     fail(Errc::unavailable, "the buffer does not serve after {}: {}", format_duration(request_.terms.timeout),
          trouble.message);
+}
+
+// A first checkpoint that found only the quickest nodes would fill them, and then need repair.
+void JobBuffer::await_nodes(std::size_t count) {
+  std::size_t up = 0;
+  Instant end = after(longest_lag);
+  client::poll(request_.terms.timeout, [&] {
+    (void)attempt([&] { return session_->ask(query::Health{}, {0ms}); });
+    const std::size_t now = count - session_->links.map()->down_nodes().size();
+    if (now > up) end = after(longest_lag);
+    up = std::max(up, now);
+    return now + crew_->roll().gone.size() >= count || Clock::now() >= end ||
+           signals_.stop().stop_requested();
+  });
 }
 
 Crew::Roll JobBuffer::call_roll() {

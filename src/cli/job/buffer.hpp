@@ -22,8 +22,9 @@ struct Request {
 /// Use it on the thread that made it, but for `session`.
 class JobBuffer {
  public:
-  /// Returns when it serves. Until `close` has succeeded, its end is like a killed job's.
-  JobBuffer(Request request, const Signals& signals);
+  /// Returns when it serves. Until `close` has succeeded, its end is like a killed job's. With no `crew`, it
+  /// launches one.
+  JobBuffer(Request request, const Signals& signals, std::unique_ptr<Crew> crew = {});
 
   std::filesystem::path client_file() const;
   client::Session& session() { return *session_; }
@@ -46,14 +47,16 @@ class JobBuffer {
   };
 
   ClusterConfig configure(const Layout& layout);
+  void launch_crew();
   void await_service();
+  void await_nodes(std::size_t count);
   void await_archive(const std::function<bool()>& is_late);
 
   const Request request_;
   const Signals& signals_;
   Claim claim_;
   SharedFolder shared_;
-  std::optional<Crew> crew_;
+  std::unique_ptr<Crew> crew_;
   std::optional<client::Session> session_;
   std::set<std::string> told_dead_;
   std::set<NodeId> told_ended_;

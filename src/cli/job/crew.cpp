@@ -21,20 +21,31 @@ const std::vector<std::string> step_options{
 }  // namespace
 
 Crew::Crew(const Allocation& allocation, std::filesystem::path shared, Invitation invitation)
-    : allocation_(allocation), shared_(std::move(shared)) {
+    : allocation_(&allocation), shared_(std::move(shared)) {
   invitation.secret = random_token(32);
   invitation.leader.host = reachable_address(invitation.interface);
+  listen(invitation);
+  write_file_durably(shared_ / invitation_file, serial::encode(invitation));
+}
+
+Crew::Crew(const Invitation& invitation, std::uint32_t hosts) {
+  launches_.emplace_back().hosts.resize(hosts);
+  Invitation own = invitation;
+  listen(own);
+}
+
+void Crew::listen(Invitation& invitation) {
   const net::ServerHooks hooks{std::bind_front(&Crew::hear, this), std::bind_front(&Crew::lose, this)};
   invitation.leader.port =
       network_.emplace(invitation.secret, 2, invitation.tls).listen(invitation.leader, hooks);
-  write_file_durably(shared_ / invitation_file, serial::encode(invitation));
 }
 
 Crew::~Crew() {
   {
     const std::lock_guard lock(mutex_);
     ending_ = true;
-    for (auto& [agent, member] : members_) order(member, {.leave = true});
+    for (auto& [agent, member] : members_)
+      order(member, {.leave = true, .exit_code = member.orders.leave ? std::nullopt : exit_code_});
   }
   wait_until(after(10min), [this] {
     const std::lock_guard lock(mutex_);
@@ -67,13 +78,18 @@ void Crew::hear(const std::shared_ptr<net::Peer>& peer, const net::Incoming& in,
     }
     const auto listed = std::ranges::find_if(launch.hosts, std::bind_front(same_host, beat.offer.name));
     if (listed != launch.hosts.end()) beat.offer.name = *listed;
-    if (launch.hosts.size() == 1) beat.offer.name = launch.hosts.front();
+    if (launch.hosts.size() == 1 && !run_commands()) beat.offer.name = launch.hosts.front();
   } else {
     beat.offer = std::move(member.state.offer);
   }
   agents_[peer->id()] = beat.agent;
   member = {std::move(beat), std::move(member.orders), peer, Clock::now()};
-  respond(net::Outgoing{Beat::type, serial::encode(member.orders)});
+  Orders orders = member.orders;
+  if (run_commands() && !orders.leave) {
+    if (!member.state.has_cluster) orders.cluster = cluster_;
+    if (orders.command.start != member.state.command.start) orders.command.hosts = command_hosts_;
+  }
+  respond(net::Outgoing{Beat::type, serial::encode(orders)});
 }
 
 void Crew::lose(std::uint64_t peer, bool expelled) {
@@ -95,12 +111,12 @@ void Crew::launch(const HostList& hosts) {
   const Words agent{own_program(), "job", "--join", shared_, "--launch", std::to_string(launches_.size())};
   Launch& added = launches_.emplace_back();
   added.hosts = hosts;
-  added.process.emplace(allocation_.launcher(hosts, agent),
+  added.process.emplace(allocation_->launcher(hosts, agent),
                         Child::Options{.without = step_options, .log = log()});
 }
 
 void Crew::launch_in_parts(const HostList& hosts, std::size_t parts) {
-  parts = allocation_.launches_groups() ? std::min(parts, hosts.size()) : hosts.size();
+  parts = allocation_->launches_groups() ? std::min(parts, hosts.size()) : hosts.size();
   for (std::size_t part = 0; part < parts; ++part) {
     const auto edge = [&](std::size_t number) {
       return hosts.begin() + static_cast<std::ptrdiff_t>(number * hosts.size() / parts);
@@ -127,9 +143,35 @@ void Crew::give_up(Launch& failed, bool try_again) {
   if (last_news_ != Instant::max()) last_news_ = Clock::now();
 }
 
-std::vector<Offer> Crew::gather(Millis timeout, const std::function<void()>& check) {
+std::vector<Offer> Crew::await_all(Millis timeout, const std::function<void()>& check) {
   std::unique_lock lock(mutex_);
-  launch_in_parts(allocation_.hosts(), 1);
+  Launch& all = launches_.front();
+  // Nothing has launched them together, so one that is late may well come.
+  for (const Instant end = after(timeout); all.agents.size() < all.hosts.size() && Clock::now() < end;) {
+    lock.unlock();
+    std::this_thread::sleep_for(5ms);
+    check();
+    lock.lock();
+  }
+  all.given_up = true;
+  if (all.agents.empty()) fail(Errc::unavailable, "no host has joined, not even this one");
+  if (all.agents.size() < all.hosts.size())
+    tell(fmt::format("only {} of {} hosts have joined, so the job goes on with those", all.agents.size(),
+                     all.hosts.size()));
+  chosen_ = all.agents;
+  std::ranges::sort(chosen_, {}, [this](std::uint64_t agent) {
+    const std::string& name = members_.at(agent).state.offer.name;
+    return std::pair(name.size(), name);
+  });
+  std::vector<Offer> offers;
+  for (const std::uint64_t agent : chosen_) offers.push_back(members_.at(agent).state.offer);
+  return offers;
+}
+
+std::vector<Offer> Crew::gather(Millis timeout, const std::function<void()>& check) {
+  if (run_commands()) return await_all(timeout, check);
+  std::unique_lock lock(mutex_);
+  launch_in_parts(allocation_->hosts(), 1);
   for (Instant first_due = after(timeout);;) {
     const bool joined = last_news_ != Instant::max();
     const bool late = Clock::now() >= (joined ? last_news_ + timeout / lag_divisor : first_due);
@@ -150,7 +192,7 @@ std::vector<Offer> Crew::gather(Millis timeout, const std::function<void()>& che
   }
 
   std::map<std::string, std::size_t> places;
-  for (const std::string& host : allocation_.hosts()) places.try_emplace(host, places.size());
+  for (const std::string& host : allocation_->hosts()) places.try_emplace(host, places.size());
   std::multimap<std::size_t, std::uint64_t> in_order;
   for (const Launch& one : launches_) {
     if (one.given_up) continue;
@@ -162,7 +204,7 @@ std::vector<Offer> Crew::gather(Millis timeout, const std::function<void()>& che
   }
   if (in_order.empty()) fail(Errc::unavailable, "no host answers. The launcher says:\n{}", tail_of(log()));
   HostList silent;
-  std::ranges::copy_if(allocation_.hosts(), std::back_inserter(silent),
+  std::ranges::copy_if(allocation_->hosts(), std::back_inserter(silent),
                        [&](const auto& host) { return places.contains(host); });
   if (!silent.empty()) {
     const std::string said = tail_of(log());
@@ -175,14 +217,48 @@ std::vector<Offer> Crew::gather(Millis timeout, const std::function<void()>& che
   return offers;
 }
 
-void Crew::start(const std::vector<std::vector<NodeId>>& nodes) {
+void Crew::start(const std::vector<std::vector<NodeId>>& nodes, const ClusterConfig& config) {
   const std::lock_guard lock(mutex_);
+  if (run_commands()) cluster_ = to_toml(config);
   for (std::size_t host = 0; host < nodes.size(); ++host) order(members_.at(chosen_.at(host)), {nodes[host]});
 }
 
 void Crew::nudge() {
   const std::lock_guard lock(mutex_);
   for (const std::uint64_t agent : chosen_) members_.at(agent).peer->notify(net::pack(Nudge{}));
+}
+
+void Crew::order_commands(const CommandOrders& orders) {
+  const std::lock_guard lock(mutex_);
+  const bool starts = std::exchange(command_start_, orders.start) != orders.start;
+  HostList hosts;
+  for (const std::uint64_t agent : chosen_) {
+    Member& member = members_.at(agent);
+    Orders own = member.orders;
+    if (starts && !member.dead) {
+      own.command = {orders.start, static_cast<std::uint32_t>(hosts.size())};
+      hosts.push_back(member.state.offer.name);
+    }
+    own.command.signals = orders.signals;
+    // One that returns after a silence must not go on with an earlier start.
+    own.command.end = orders.end || own.command.start != orders.start;
+    order(member, std::move(own));
+  }
+  if (starts) command_hosts_ = fmt::format("{}", fmt::join(hosts, ","));
+}
+
+std::optional<int> Crew::commands_exit_code() {
+  const std::lock_guard lock(mutex_);
+  int code = 0;
+  for (const std::uint64_t agent : chosen_) {
+    const Member& member = members_.at(agent);
+    if (member.orders.command.start != command_start_) continue;
+    const CommandState& state = member.state.command;
+    const auto own = state.start == command_start_ ? state.exit_code : std::nullopt;
+    if (!own && !member.dead) return std::nullopt;
+    if (code == 0) code = own.value_or(128 + SIGKILL);
+  }
+  return code;
 }
 
 // An agent whose connection breaks makes another at once.

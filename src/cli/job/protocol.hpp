@@ -1,5 +1,5 @@
 // Between `cairn job` and its agents. An agent is the process that it launches on each host, to run that
-// host's nodes.
+// host's nodes. A job that was started on every host launches none: one process leads, and all are agents.
 #pragma once
 
 #include <filesystem>
@@ -12,6 +12,9 @@ namespace cairn::cli::job {
 /// The files in the folder that a job's hosts share, and that only its user can open.
 constexpr const char* invitation_file = "invitation";
 constexpr const char* cluster_file = "cluster.toml";
+
+/// What the processes of a job that was started on every host know each other by.
+constexpr const char* secret_variable = "CAIRN_JOB_SECRET";
 
 /// A host offers ports for so many nodes, each with its page, in case it is the only one.
 constexpr std::uint32_t most_nodes_on_host = limits::min_nodes;
@@ -42,9 +45,29 @@ struct Offer {
   bool in_memory = false;  ///< Its folder is.
 };
 
+/// For a HostCommand.
+struct CommandOrders {
+  std::uint32_t start = 0;            ///< How often it is to have been started.
+  std::uint32_t index = 0;            ///< Of this host, among the next.
+  std::string hosts;                  ///< Given only until the agent has made that start.
+  std::vector<std::uint8_t> signals;  ///< All since then.
+  bool end = false;
+};
+
+struct CommandState {
+  std::uint32_t start = 0;
+  std::optional<std::uint8_t> exit_code;
+
+  bool operator==(const CommandState&) const = default;
+};
+
 struct Orders {
   std::vector<NodeId> nodes;  ///< That the host is to run. Once given, they do not change.
   bool leave = false;
+  // The rest is only for a job that was started on every host.
+  std::string cluster;  ///< The cluster's file, until the agent has it.
+  CommandOrders command;
+  std::optional<std::uint8_t> exit_code;  ///< The job's, once all is persisted.
 };
 
 /// An agent's whole state.
@@ -57,6 +80,8 @@ struct Beat {
   Offer offer;
   std::map<NodeId, std::string> ended;  ///< Its nodes that have, and why.
   bool left = false;                    ///< Its nodes and its folder are gone.
+  bool has_cluster = false;
+  CommandState command;
 };
 
 /// Tells an agent that it has new orders.

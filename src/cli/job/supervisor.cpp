@@ -1,13 +1,33 @@
 #include "cli/job/supervisor.hpp"
 
 #include "cli/common/output.hpp"
+#include "cli/job/host_command.hpp"
 
 namespace cairn::cli::job {
 namespace {
 
 constexpr Millis glance = 10ms;
 constexpr Millis roll_period = 200ms;
-constexpr Millis end_grace = 3s;
+
+/// One start of the command on all live hosts, which is used like a Child.
+class Commands {
+ public:
+  Commands(JobBuffer& buffer, std::uint32_t retry) : buffer_(buffer), orders_{retry + 1} { send(); }
+
+  std::optional<int> exit_code() { return buffer_.crew().commands_exit_code(); }
+  void signal(int number) { orders_.signals.push_back(number), send(); }
+  /// Each host gives its own the grace.
+  void end(Millis) {
+    orders_.end = true;
+    for (send(); !exit_code(); std::this_thread::sleep_for(glance)) buffer_.call_roll();
+  }
+
+ private:
+  void send() { buffer_.crew().order_commands(orders_); }
+
+  JobBuffer& buffer_;
+  CommandOrders orders_;
+};
 
 bool lacks_any(const Crew::Roll& roll, const HostList& hosts) {
   return std::ranges::find_first_of(roll.dead, hosts) != roll.dead.end();
@@ -25,16 +45,8 @@ Crew::Roll fresh_roll(JobBuffer& buffer, const Signals& signals) {
 
 /// If a retry is left, it is `cut_short` when one of its hosts dies, since its ranks would wait for that
 /// one's.
-int run_once(const Task& task, const HostList& hosts, std::uint32_t retry, JobBuffer& buffer,
-             const Countdown& countdown, Signals& signals, bool& cut_short) {
-  Child::Options options{.variables = {{"CAIRN_CONFIG", buffer.client_file()},
-                                       {"CAIRN_HOSTS", fmt::format("{}", fmt::join(hosts, ","))},
-                                       {"CAIRN_HOST_COUNT", std::to_string(hosts.size())},
-                                       {"CAIRN_RETRY", std::to_string(retry)}},
-                         .on_our_death = SIGTERM};
-  // A step that has lost a host keeps its cores until Slurm gives that host up, minutes later.
-  if (retry > 0 && std::getenv("SLURM_JOB_ID") != nullptr) options.variables["SLURM_OVERLAP"] = "1";
-  Child command(task.command, options);
+int watch(auto& command, const Task& task, const HostList& hosts, std::uint32_t retry, JobBuffer& buffer,
+          const Countdown& countdown, Signals& signals, bool& cut_short) {
   // One that is warned before it has set its handler would die of it.
   const Instant may_warn = after(2s);
   bool warned = false;
@@ -68,7 +80,13 @@ int supervise(const Task& task, JobBuffer& buffer, const Countdown& countdown, S
   for (std::uint32_t retry = 0;; ++retry) {
     if (signals.stop().stop_requested()) return signals.exit_code();
     bool cut_short = false;
-    const int code = run_once(task, hosts, retry, buffer, countdown, signals, cut_short);
+    const auto run = [&](auto&& command) {
+      return watch(command, task, hosts, retry, buffer, countdown, signals, cut_short);
+    };
+    const std::string names = fmt::format("{}", fmt::join(hosts, ","));
+    const int code = buffer.crew().run_commands()
+                         ? run(Commands(buffer, retry))
+                         : run(Child(task.command, command_options(buffer.client_file(), names, retry)));
     if (code == 0 || retry == task.retries) return code;
     const Crew::Roll roll = fresh_roll(buffer, signals);
     if (!(cut_short || lacks_any(roll, hosts)) || roll.live.empty() || countdown.stops() ||
