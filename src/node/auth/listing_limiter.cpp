@@ -11,10 +11,13 @@ constexpr std::size_t listing_bytes = 2 * commit::listing_page_bytes;
 constexpr Millis longest_wait = 3s;
 
 bool has_long_answer(const commit::Query& query) {
+  // Every node asks this at its start. In one line with the listings, 1,000 would all be answered too late.
+  if (const auto* health = std::get_if<commit::query::Health>(&query))
+    return health->lists.runs > 0 || health->lists.timeline > 0 || health->losses;
   return std::visit(
       []<class Question>(const Question&) {
         using namespace commit::query;
-        return commit::among<Question, Versions, Runs, Unpersisted, Grants, Health, PlanPrune, Deeds>;
+        return commit::among<Question, Versions, Runs, Unpersisted, Grants, PlanPrune, Deeds>;
       },
       query);
 }

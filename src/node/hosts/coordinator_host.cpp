@@ -60,8 +60,9 @@ CoordinatorHost::CoordinatorHost(Resources& node, OwnArchive& archive, catalog::
   });
   serve_now<FindCoordinator>(router, [this](FindCoordinator) -> std::optional<Announce> {
     const RelayHost::Contact contact = relay_.contact();
-    return contact.silence < patience(recent, contact.signs) ? std::optional(contact.coordinator)
-                                                             : std::nullopt;
+    return contact.silence < patience(silence_among(node_.links().size(), recent), contact.signs)
+               ? std::optional(contact.coordinator)
+               : std::nullopt;
   });
 }
 
