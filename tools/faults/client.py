@@ -21,11 +21,12 @@ class Client:
     """
 
     def __init__(self, config: Path, recorder: Recorder | None = None, timeout_s: int = 60,
-                 archive: Path | None = None, env: dict[str, str] | None = None):
+                 archive: Path | None = None, env: dict[str, str] | None = None,
+                 wrapper: list[str] | None = None):
         self.recorder = recorder or Recorder()
         self.process = subprocess.Popen(
-            [BIN / "cairn-load-client", str(timeout_s), *([archive] if archive else [])], bufsize=0,
-            env={**os.environ, "CAIRN_CONFIG": str(config), **(env or {})},
+            [*(wrapper or []), BIN / "cairn-load-client", str(timeout_s), *([archive] if archive else [])],
+            bufsize=0, env={**os.environ, "CAIRN_CONFIG": str(config), **(env or {})},
             stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         self.limit_s = timeout_s + PATIENCE_S
         self.cause_of_death = "crashed"
