@@ -34,7 +34,7 @@ void write_rank(client::Context& context, Home::Seat& seat, std::uint32_t rank, 
   client::Links& links = context.session.links;
   const auto sender = std::make_shared<client::ShardSender>(
       links, client::ShardSender::Limits{patience, patience}, seat.gauge(), nullptr);
-  client::Placer placer(links, rank);
+  client::Placer placer(*links.map(), [](NodeId) { return false; }, rank);
   format::FrameEncoder encoder;
   client::KeyList list;
   commit::Receipt receipt;
@@ -46,7 +46,7 @@ void write_rank(client::Context& context, Home::Seat& seat, std::uint32_t rank, 
         Buffer::allocate(key.size() + format::frame_overhead_bytes + format::cut_padding_bytes);
     const std::uint32_t length =
         encoder.encode(bytes_of(key), {}, format::Effort::none, format::frame_seed(id, 0), bytes.span());
-    const format::SegmentRef segment{id, length, placer.place(id, length).value()};
+    const format::SegmentRef segment{id, length, placer.place(*links.map(), id, length).value()};
     std::vector<format::ShardRecord> records;
     for (const Buffer& shard : format::cut(segment, bytes))
       records.push_back(client::shard_record(segment, records.size(), shard));

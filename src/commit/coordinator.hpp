@@ -39,6 +39,8 @@ class Coordinator {
   }
   Tenancy& tenancy() { return state_.tenancy; }
   ReplyGate& outbox() { return outbox_; }
+  /// Whether ranks wait for nothing but its next steps.
+  bool commits() const;
   std::size_t parties() const { return state_.parties.size(); }
 
  private:

@@ -136,7 +136,8 @@ void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_to
   Millis unpassed{0};
   holds_archive();
   while (!stop.stop_requested()) {
-    std::this_thread::sleep_until(stepped + commit::timing::step_among(links_.size()));
+    const Millis pace = commit::timing::step_among(links_.size());
+    std::this_thread::sleep_until(stepped + (coordinator_.commits() ? std::min(pace, 1ms) : pace));
     std::unique_lock lock(mutex_);
     posted_.wait_until(lock, stop, ticked + tick_period, [this] { return !events_.empty(); });
     const auto events = std::exchange(events_, {});
