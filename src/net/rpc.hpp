@@ -41,7 +41,7 @@ Message parse(const Incoming& in) {
 template <class Request>
 std::uint64_t call_packed(Channel& channel, Outgoing message, Millis timeout,
                           Callback<ReplyOf<Request>> done) {
-  message.withdrawable = std::is_same_v<ReplyOf<Request>, Buffer>;
+  message.withdrawable = std::is_same_v<ReplyOf<Request>, Buffer> || message.claim;
   return channel.call(std::move(message), timeout, [done = std::move(done)](Result<Incoming> got) {
     if (!got.ok()) return done(got.failure());
     if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {

@@ -97,6 +97,7 @@ class ServerConnection final : public Connection {
   void on_trusted(const Caller& caller) override;
   void on_closed() override;
   void on_message(Message message) override;
+  void note_fate(const Message& message);
   void drop_call(std::uint64_t call);
   void send_failure(std::uint64_t call, const char* why);
 
@@ -148,6 +149,7 @@ class ServerConnection final : public Connection {
   std::uint64_t seat_ = 0;
   std::size_t unanswered_ = 0;
   std::map<std::uint64_t, std::stop_source> in_work_;  ///< The calls that a handler has.
+  std::vector<std::uint64_t> claimed_calls_;  ///< The last whose bodies came, though they could have passed.
   std::size_t unanswered_head_bytes_ = 0;
   std::size_t recent_notices_ = 0;
   std::uint64_t heard_bytes_ = 0;

@@ -145,15 +145,6 @@ DiskSet::Disks DiskSet::working() const {
 }
 
 void DiskSet::put(Buffer record, Priority priority, Callback<Done> done) {
-  if (priority == Priority::checkpoint) {
-    tally_.waiting_bytes += record.size();
-    done = [this, bytes = record.size(), then = std::move(done)](Result<Done> put) {
-      tally_.waiting_bytes -= bytes;
-      tally_.bytes += bytes;
-      ++tally_.shards;
-      then(std::move(put));
-    };
-  }
   start({std::move(record), priority, std::move(done)});
 }
 

@@ -23,13 +23,6 @@ class DiskSet {
   /// Chooses a disk by free room, and tries the others if that one is full or fails. A repeat is compared
   /// with the shard that is held, and fails with Invalid if its bytes differ.
   void put(Buffer record, Priority priority, Callback<Done> done);
-  /// The puts of checkpoints so far.
-  struct Tally {
-    std::atomic<std::uint64_t> shards = 0;
-    std::atomic<std::uint64_t> bytes = 0;
-    std::atomic<std::uint64_t> waiting_bytes = 0;  ///< Of those that have not ended.
-  };
-  const Tally& tally() const { return tally_; }
   /// Puts a shard in the place of the one that is held.
   void replace(Buffer record, Callback<Done> done);
   void abandon_puts(const Status& why);
@@ -85,7 +78,6 @@ class DiskSet {
   void end_write(const format::ShardId& id);
   void put_on(Disks disks, const format::ShardId& id, Buffer record, Priority priority, Callback<Done> done);
 
-  Tally tally_;
   std::vector<std::unique_ptr<ShardStore>> disks_;
   std::vector<std::string> unopened_;
   std::mutex mutex_;

@@ -13,8 +13,8 @@ using Step = Place::Step;
 constexpr Millis detour_grace = 100ms;
 constexpr std::ptrdiff_t offers_per_shard = 3;
 // One that is under way is sent again after so many times the usual transfer, and this much more.
-constexpr int stuck_factor = 3;
-constexpr Millis stuck_grace = 250ms;
+constexpr int stuck_factor = 2;
+constexpr Millis stuck_grace = 200ms;
 constexpr Millis own_retry = 25ms;
 constexpr Millis spare_retry = 1s;
 constexpr Millis failure_penalty = 2s;

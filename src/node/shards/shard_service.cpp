@@ -35,9 +35,11 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
     if (request.yields && full_until_drained(call.body.size() + housekeeper_.arrears().owed_to_committed()))
       return call.reply(failure(Errc::buffer_full, "its room is kept for committed versions"));
     ++under_way_;
+    auto storing = from_rank ? node_.links().inflow()->storing(call.body.size()) : nullptr;
     node_.store.put(std::move(call.body), priority,
-                    [this, must_wait, before = housekeeper_.guard().waited(),
-                     reply = std::move(call.reply)](const Result<Done>& put) {
+                    [this, must_wait, before = housekeeper_.guard().waited(), storing = std::move(storing),
+                     reply = std::move(call.reply)](const Result<Done>& put) mutable {
+                      storing.reset();
                       if (put.code() == Errc::buffer_full && must_wait()) {
                         reply(Stored{});
                       } else {

@@ -78,13 +78,16 @@ TEST_F(Windows, TurnsComeOnlyWhileLessThanTheWindowIsOnItsWay) {
   EXPECT_EQ(granted.size(), 5U);
 }
 
-TEST_F(Windows, TheBacklogIsWhatHasNotMovedBackgroundWorkApart) {
-  ask_for(5, 400);
-  window->acquire(900, Priority::background, [](const auto&) {});
-  EXPECT_EQ(window->backlog(), 2000U);
-  granted[0].turn->moved(300);
-  granted[1].turn.reset();
-  EXPECT_EQ(window->backlog(), 1300U);
+TEST_F(Windows, NoTurnIsGrantedWhileTheBacklogIsFull) {
+  const Instant began = Clock::now();
+  for (int offer = 0; offer < 100; ++offer) window->note(Backlog::Fate::passed);
+  std::vector<std::shared_ptr<void>> storing;
+  while (storing.size() < tuning::least_backlog_bodies)
+    storing.push_back(window->storing(tuning::first_backlog_bytes));
+  ask_for(1, 400);
+  EXPECT_TRUE(granted.empty() || Clock::now() - began > tuning::memory_standstill / 2);
+  storing.pop_back();
+  EXPECT_EQ(granted.size(), 1U);
 }
 
 TEST_F(Windows, ATurnLargerThanTheWindowGoesAlone) {

@@ -69,15 +69,6 @@ TEST(DiskSet, UnequalDisksFillTogetherAndToTheBrim) {
   for (std::uint32_t number = 0; number < count; ++number) ASSERT_TRUE(disks.serves(shard(1, number)));
 }
 
-TEST(DiskSet, TalliesOnlyThePutsOfCheckpoints) {
-  Disks disks({4 * MiB, 4 * MiB});
-  for (std::uint32_t number = 0; number < 3; ++number) ASSERT_EQ(disks.put(shard(1, number)), Errc::ok);
-  ASSERT_EQ(disks.replace(shard(1, 0)), Errc::ok);
-  EXPECT_EQ(disks.set->tally().shards, 3U);
-  EXPECT_EQ(disks.set->tally().bytes, 3 * (length + format::shard_header_bytes));
-  EXPECT_EQ(disks.set->tally().waiting_bytes, 0U);
-}
-
 TEST(DiskSet, ARepeatWithOtherBytesIsRefused) {
   for (const std::size_t count : {1, 3}) {
     Disks disks(std::vector<std::uint64_t>(count, 4 * MiB));
