@@ -45,7 +45,8 @@ class Hosts:
 
     def __init__(self, start: Start, tmp_path: Path, nodes: int, old_contents: bool = False) -> None:
         self.point, self.device, self.archive = (tmp_path / name for name in ("point", "device", "archive"))
-        self.cluster = cluster = start("--nodes", nodes, "--capacity", "256MiB", "--archive", self.archive)
+        capacity = f"{max(256, 32 * nodes)}MiB"
+        self.cluster = cluster = start("--nodes", nodes, "--capacity", capacity, "--archive", self.archive)
         self.all = range(nodes)
         self.var = f"mount --rbind {tmp_path} {tmp_path}"
         if old_contents:  # A folder that has no map yet counts as new.
