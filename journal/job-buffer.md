@@ -107,3 +107,28 @@ A tester (a model) that had not written this tried it as an ordinary user, with 
 ### Not tried
 
 S3, NFS, IPv6, a real scheduler, `--retries`, time limits, and more than six hosts.
+
+## A first host that dies at the start
+
+The catalog was founded by the first node, once all five first seats had answered, so that none could later pass for a lost disk. One death in that second ended the job.
+
+| Option | Verdict |
+|---|---|
+| Start again without that host | It needs a new claim, and the first try may have logged its entry, which reads as a loss |
+| Count a fresh seat as one that has forgotten nothing, so that three suffice | It changes the rule for votes, which the model has checked |
+| **Each of a job's first seats installs the first state itself** | Chosen. That state follows from the configuration, and a job's node starts once. Four of five then elect, as after any cold start |
+
+The buffer can then serve before most nodes are up, so the job now waits for them, for as long as more keep coming.
+
+## One command on every host
+
+Kubernetes, and `srun cairn job`, start the same command line everywhere, and there may be no shared folder.
+
+| To meet | Verdict |
+|---|---|
+| Through the archive, with the secret there | Whoever may read the archive could write to the buffer |
+| **At an address, with a secret from the environment** | Chosen. Whoever can listen there leads, so no host needs to know that it is the first |
+
+No command travels: each host runs its own, so the leader's port is no way to run a program. The leader's host has an agent like any other, on a thread.
+If the leader is killed, the agents close the buffer by themselves. If it falls silent, they cannot tell that from a cut, and wait.
+This was tried with five processes on one machine.
