@@ -40,7 +40,7 @@ The first guesses were the map's news and the catalog's ballots, which are in th
 Each node asks once where the archive's log ends. That question stood in line with listings, 16 at a time and for up to 3 s, while its asker gave up after 500 ms and asked again. From about 700 nodes on, every answer came too late.
 A question with no lists now passes that line, and nodes take turns to ask it.
 
-FIGURES
+
 
 ## What still grows
 
