@@ -59,7 +59,7 @@ With 64 MiB and a disk, which touch a fifth as much, a first version loses 0.11 
 We had rejected connecting ahead, as it saves no work. [On 250 hosts](where-the-time-goes.md) that proved too narrow a view: 600,000 handshakes at one moment made live nodes look dead, and the first stall was three times a later one.
 The same work, spread over the minutes in which a job computes, harms nothing. Where the solver fills every core it still pays the CPU time, once.
 
-A rank cannot know its group before it knows its rank and job, so the warm-up starts at `restart`, which the manual's programs all call. It then opens one connection or maps one huge page every 150 ms, and waits while the restart's reads go on.
+A rank cannot know its group before it knows its rank and job, so the warm-up starts at `restart`, which the manual's programs all call. It then opens one connection or maps one huge page every 150 ms.
 A version that begins ends it. It maps 10 MiB and not the whole budget, as 128 small ranks would then hold 8 GB that they never use.
 
 128 ranks of 8 MB shared four cores of a machine at a load of 110 to 130, and wrote to 16 nodes with TLS. Three rounds, in turn, of `cairn bench`:
@@ -71,4 +71,7 @@ A version that begins ends it. It maps 10 MiB and not the whole budget, as 128 s
 | **Meet, and compute for 6 s** | 0.91, 0.75, 1.36 | 0.62 to 0.96 | 1.6, 1.4, 1.7 | 1.1 to 1.3 |
 
 So a third of the first version's extra cost was the benchmark's own: a real program pays for OpenSSL's start and its home at `restart`. The warm-up moves nearly all the rest.
+**A wrong guess:** that a rank could tell when the restart's reads were over, by the bytes that it received. Ranks that wait for their turn receive none, and neither do those that are done.
+On 32 real hosts they made 2,500 connections a host in the middle of the restart, which took 10.4 s in place of 7.1. So a job with a version to read now simply waits for 30 s.
+
 A job that never calls `restart`, or a command such as `cairn save`, gains nothing.

@@ -16,12 +16,12 @@ class WarmUp {
   WarmUp(Links& links, std::size_t memory_bytes);
 
   /// Returns at once. Only the first call counts.
-  void start(const Participant& me);
+  void start(const Participant& me, bool reads_first);
   /// For good: a version has begun, and takes what it needs.
   void stop() { stopped_ = true; }
 
  private:
-  void step_later();
+  void step_later(Millis pause);
   /// Whether there was anything left to do.
   bool step();
 
@@ -32,7 +32,6 @@ class WarmUp {
   // The steps follow each other, and alone use these.
   std::vector<NodeId> nodes_;
   std::size_t mapped_bytes_ = 0;
-  std::uint64_t received_bytes_ = 0;
 };
 
 }  // namespace cairn::client
