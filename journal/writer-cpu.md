@@ -65,7 +65,7 @@ node rejects the shard, and the writer names the cause.
 
 `best` saves 7% of the mesh's bytes (1.59 against 1.48), for 0.68 s a GB against 0.25. The old rule chose it while over half of the segments' memory was
 in use. That also happens when cores are short, and it never holds for a version's first two segments, which are all that a rank of 19 MB has.
-Now waiting for the nodes earns half as much time for compressing, and the balance carries over to the next version (`effort_budget`).
+Now waiting for the nodes earns half as much time for compressing, and the balance carries over to the next version. [A rule from measured rates](effort.md) has since replaced that.
 
 8 ranks write 400 MB of the Rayleigh-Taylor boxes. The stalls are in seconds, without the first version.
 
