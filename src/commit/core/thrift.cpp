@@ -16,6 +16,8 @@ constexpr double slack_with_spares = 1.0 / 16;
 constexpr double detours_waste = 1.0 / 12;
 // A version that is foreseen to need less than this has room for its waste.
 constexpr double large_version = 0.75;
+// Up to this, two versions may fit only without waste. Otherwise each is read back before the next commits.
+constexpr double about_half = 0.58;
 // A step takes time for each node only when the demand has changed by one such part of the limit.
 constexpr double fill_steps = 256;
 
@@ -58,7 +60,8 @@ void Thrift::weigh(const Demand& demand, std::uint64_t shape, ClusterMap& map) {
   const auto part = [&](std::uint64_t bytes) {
     return static_cast<double>(bytes) / static_cast<double>(std::max<std::uint64_t>(demand.limit, 1));
   };
-  const double fill = part(demand.foreseen) > large_version
+  const bool two_barely_fit = part(demand.last) > 0.5 && part(demand.last) < about_half;
+  const double fill = part(demand.foreseen) > large_version || two_barely_fit
                           ? 1
                           : std::min(std::floor(part(demand.open) * fill_steps) / fill_steps, 1.0);
   const bool reshaped = std::exchange(measured_at_, shape) != shape;

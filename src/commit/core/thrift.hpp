@@ -10,6 +10,7 @@ struct Demand {
   std::uint64_t open = 0;      ///< The room that open versions have or ask for, which no drain can free.
   std::uint64_t foreseen = 0;  ///< What they will need, as far as their writers can tell.
   std::uint64_t limit = 0;
+  std::uint64_t last = 0;  ///< What the largest of their runs' newest versions takes.
 };
 
 class Thrift {

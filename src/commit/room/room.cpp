@@ -374,8 +374,11 @@ void share_room(CoordinatorState& state, OpenVersions& versions) {
     Line line = form_line(state, versions);
     const Room room = survey_room(state, versions);
     Demand demand{.open = room.open + room.wanted, .limit = room.limit};
-    for (const OpenVersion* version : line)
+    for (const OpenVersion* version : line) {
       demand.foreseen = std::max(demand.foreseen, version->ranks.foreseen());
+      if (const auto& readable = state.ledger.run(version->record.run).readable; !readable.empty())
+        demand.last = std::max(demand.last, state.ledger.at(readable.rbegin()->second).totals.footprint);
+    }
     state.roster.weigh_nodes(demand);
     assess_surcharges(state, line);
     RoomAllocator rations(state, versions, line, room);

@@ -40,6 +40,15 @@ TEST(Thrift, ABufferForTwoVersionsKeepsItsSpares) {
   }
 }
 
+TEST(Thrift, SparesMustNotBeWhatPushesOutTheRestartPoint) {
+  ClusterMap map = map_of_racks(16, 1);
+  Thrift thrift;
+  for (const auto& [last, tight] : {std::pair(490 * MiB, false), {540 * MiB, true}, {650 * MiB, false}}) {
+    thrift.weigh({.open = MiB, .limit = 1000 * MiB, .last = last}, 1, map);
+    EXPECT_EQ(map.tight, tight) << last;
+  }
+}
+
 // The version has 96% of the size that `advise` allows. Node 0 takes only the shards of stripes that have its
 // slot.
 TEST(Thrift, AVersionThatFillsTheBufferFitsBesideANodeThatIsSlowDownOrSuspected) {
