@@ -1,0 +1,48 @@
+# Choosing the effort from measured rates
+
+## The problem
+
+On capped links, `bench/job.sh` stalled for 2.9 to 3.05 s with `--effort best`, and for 3.3 to 4.1 by default. A blocking job on fast links waited 6.5 s for the archive with the fast codec, where the best needs 4.5.
+
+The old rule earned effort by waiting. But a rank of that job stores 57 MB and has 44 MB of memory, so it hardly waits before most is sent. Waiting for room earned nothing.
+Around that had grown two balances, two thresholds of backlog, a test for a crowded core, and a switch for the background.
+
+## The rule
+
+Compressing and sending overlap, so a byte costs the longer of their times. The writer measures both, and takes the highest level whose time is less than the sending's. Where the two cross, it alternates.
+
+- **Sending** is the time for which segments were on their way while it packed or waited, over the raw bytes that were stored meanwhile. If the drain is behind, the rank's part of the archive's rate counts if it is slower. In the background only that does.
+- **Compressing** is by the wall clock. A crowded core then needs no rule of its own.
+- Both forget over 32 MiB. A level that is not in use returns to its first guess over 1 GiB, so it is tried again on about a hundredth of the bytes.
+
+Three constants remain. Links that only keep pace with a codec measure exactly as slow as it, so sending counts 5% less. The first 100 ms of a version's last wait are taken for round trips. And until the first segment is stored, the links count as slow.
+
+| Rejected, by argument | Why |
+|---|---|
+| Model whenever so many segments are on their way | The segments that fill that backlog get the fast codec, in every version |
+| Start with the best | A small save on fast links would take several times as long |
+| Wait for a first measure | On slow links it comes after 0.6 s, when all of the memory holds fast frames |
+| Time only the bytes that have not left yet | It leaves out the disks, and needs a hook in each connection |
+
+A model of a link in the unit tests draws 300 rates, crowdings and latencies, and demands 5% of the better fixed effort in each of three versions of 2 GB. It does not model ranks that take the cores from nodes.
+
+## Figures
+
+`bench/job.sh` with the Rayleigh-Taylor mesh on an idle machine of 32 cores, one run each. A cell has the three versions' stalls in seconds, and the ratio.
+
+| The limit | `auto` | `fast` | `best` |
+|---|---|---|---|
+| Links (`LINK=25000000`) | 5.73, 5.95, 5.91; 2.19 | | 5.60, 5.90, 5.93; 2.22 |
+| Cores, with disks in memory | 0.71, 0.65, 0.65; 1.51 | 0.69, 0.67, 0.68; 1.48 | 1.27, 1.51, 1.44 |
+| One disk | 1.03, 1.11, 1.14; 1.82 | 1.11, 1.20, 3.41 | 1.42, 1.37, 1.46 |
+| Six cores for all, and 1 GB | **0.84**, 0.67, 0.57; 1.53 | 0.63, 0.59, 0.58 | |
+
+Where the archive is the limit, the stalls from the fifth version on were 6.5 to 6.7 s at 0830dd1e. They are now 4.39 to 4.63 in two runs, with means of 4.50 and 4.49, and 4.46 to 4.56 with `best`, whose mean is 4.51. The drain used 0.996 and 0.999 of the rate.
+That is [the loop](full-archive.md) with `LINK=400000000 ARCHIVE=40000000 BYTES=400000000 CAPACITY=110000000 RANKS=6 VERSIONS=14` and `--data MESH`.
+
+## What it costs
+
+- A first version cannot know that the archive is the limit. In the loop it gets the fast codec, so the third stall is 6.2 to 6.9 s, once. With `best` that wait comes a version later, and is 5.1 s.
+- A drain counts as behind from a third of the buffer on. A burst that would have fitted then pays for the best codec: on 32 real hosts that were short of cores, 5.7 to 6.4 s against 5.2 to 6.4 with `fast`.
+- The rule asks what a level costs, and not what it saves. Floats that are noise get the modelled codec's try whenever there is time for it.
+- Links that leave time now cost CPU from the first version on: over three times the fast codec's.
