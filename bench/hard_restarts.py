@@ -67,7 +67,7 @@ def sent_bytes(cluster: HostedCluster) -> int:
 
 def restart(args: argparse.Namespace, cluster: HostedCluster, case: str, run: str) -> str:
     hosts = range(args.hosts) if args.beside_nodes else range(args.nodes, args.nodes + args.hosts)
-    weak = random.sample(cluster.members, args.weak)
+    weak = random.Random(run).sample(cluster.members, args.weak)
 
     def on(host: int, *flags: object) -> Command:
         place = host - hosts[0]
@@ -101,7 +101,8 @@ def restart(args: argparse.Namespace, cluster: HostedCluster, case: str, run: st
     stored = args.megabytes * 1e6 / seen["compression_ratio"]
     links = args.link * (args.nodes - (args.weak * (1 - SPEED) if case == "slow-links" else 0))
     need = f", which need {stored / links:.2f} s" if links else ""
-    return (f"{case}: {seen['restart_s']['buffer']:.2f} s; ranks' CPU {seen['restart_cpu_s']:.1f} s; "
+    met = max(host["begun_s"] for host in seen["timelines"][-1]["hosts"]) if "timelines" in seen else 0
+    return (f"{case}: {seen['restart_s']['buffer']:.2f} s, the meeting {met:.2f}; CPU {seen['restart_cpu_s']:.1f} s; "
             f"the nodes sent {sent / stored:.2f} of the stored bytes{need}")
 
 

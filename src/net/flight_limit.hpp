@@ -27,6 +27,8 @@ class FlightLimit {
   std::size_t bytes() const { return bytes_; }
   /// A transfer has had to wait for it. Only such a limit grows.
   void note_wait() { round_.reached = true; }
+  /// Someone waits for a small message that passes this link.
+  void note_small_read(Instant now) { short_until_ = now + tuning::small_read_memory; }
   void note(const Sample& sample, Instant now);
 
  private:
@@ -42,11 +44,13 @@ class FlightLimit {
   };
 
   void measure_rate(std::size_t bytes, Instant now);
+  std::size_t most_useful_bytes() const;
   void end_round(Instant now);
 
   std::size_t least_bytes_;
   std::size_t bytes_;
   Seconds allowed_queue_ = tuning::longest_queue;
+  Instant short_until_;  ///< Until then, it allows only the shortest.
   Round round_;
   double best_bytes_per_s_ = 0;  ///< Of late.
   Instant counted_since_;

@@ -55,10 +55,10 @@ class PacedReplies {
     return bytes;
   }
 
-  /// Those that are late stop holding up other clients.
-  void yield_link(Millis now) {
+  /// Those that were sent by then stop holding up other clients.
+  void yield_link(Millis then) {
     for (Sent& sent : sent_) {
-      if (sent.turn && now - sent.at >= tuning::turn_patience) sent.turn->yield_link();
+      if (sent.turn && sent.at <= then) sent.turn->yield_link();
     }
   }
   /// All stop holding up this client too.

@@ -31,21 +31,26 @@ struct ReadByProxy {
 class ProxyService : public std::enable_shared_from_this<ProxyService> {
  public:
   ProxyService(Links& links, std::size_t memory_bytes)
-      : links_(links), bytes_per_node_(memory_bytes / nodes_that_fill_a_proxy), memory_(memory_bytes) {}
+      : links_(links),
+        bytes_per_node_(memory_bytes / nodes_that_fill_a_proxy),
+        memory_(memory_bytes / 3 * 2),
+        race_memory_(memory_bytes / 3) {}
 
   void serve(const ReadByProxy& request, const net::Call<ReadByProxy>& call) {
-    line_of(request.node)
+    // A node may hold those with a price for long, and no other read must wait behind them.
+    const bool racing = request.read.price > 0;
+    line_of(request.node, racing)
         .acquire(request.read.length, [=, self = shared_from_this()](const Budget::Share& turn) {
-          self->memory_.acquire(request.read.length, [=](const Budget::Share& memory) {
-            self->pass_on(request, call, turn, memory);
-          });
+          (racing ? self->race_memory_ : self->memory_)
+              .acquire(request.read.length,
+                       [=](const Budget::Share& memory) { self->pass_on(request, call, turn, memory); });
         });
   }
 
  private:
-  Budget& line_of(NodeId node) {
+  Budget& line_of(NodeId node, bool racing) {
     const std::lock_guard lock(mutex_);
-    return lines_.try_emplace(node, bytes_per_node_).first->second;
+    return lines_.try_emplace({node, racing}, racing ? bytes_per_node_ / 4 : bytes_per_node_).first->second;
   }
 
   void pass_on(const ReadByProxy& request, const net::Call<ReadByProxy>& call, const Budget::Share& turn,
@@ -66,8 +71,9 @@ class ProxyService : public std::enable_shared_from_this<ProxyService> {
   Links& links_;
   const std::size_t bytes_per_node_;
   Budget memory_;
+  Budget race_memory_;
   std::mutex mutex_;
-  std::map<NodeId, Budget> lines_;
+  std::map<std::pair<NodeId, bool>, Budget> lines_;
 };
 
 }  // namespace

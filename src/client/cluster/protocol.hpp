@@ -37,8 +37,9 @@ struct ReadShard {
   bool verify = false;
   bool may_redirect = false;
   bool with_checksum = false;  ///< The bytes are followed by their CRC32C, which shows damage on the way.
-  /// If not zero, the node declines while other bulk reads have waited there for longer than this.
-  Millis only_if_within{0};
+  /// If not zero, it only races a late shard, with so many reads in all. It then waits until the node has
+  /// time, behind those that cost less.
+  std::uint32_t price = 0;
 };
 
 /// Reads whole frames of an evicted segment through its owner node.

@@ -3,7 +3,9 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -47,6 +49,26 @@ class ReplyTimes {
     }
     return false;
   }
+  /// Stand-ins have come before the node's shard. That is remembered for `time`.
+  void note_outrun(NodeId node, Clock::duration time) {
+    const std::lock_guard lock(mutex_);
+    outrun_until_[node] = std::max(outrun_until_[node], Clock::now() + time);
+  }
+  bool outrun(NodeId node) const {
+    const std::lock_guard lock(mutex_);
+    const auto until = outrun_until_.find(node);
+    return until != outrun_until_.end() && Clock::now() < until->second;
+  }
+  /// Whether this host's link has been found to have no queue. That is remembered for `time`.
+  void note_way(bool free, Clock::duration time) {
+    const std::lock_guard lock(mutex_);
+    way_is_free_ = free;
+    way_known_until_ = Clock::now() + time;
+  }
+  std::optional<bool> way_is_free() const {
+    const std::lock_guard lock(mutex_);
+    return Clock::now() < way_known_until_ ? std::optional(way_is_free_) : std::nullopt;
+  }
   /// When the latest came.
   Instant last() const {
     const std::lock_guard lock(mutex_);
@@ -60,6 +82,9 @@ class ReplyTimes {
   std::multiset<std::pair<Instant, NodeId>> awaited_;
   std::deque<Millis> times_;
   Instant last_;
+  std::map<NodeId, Instant> outrun_until_;
+  bool way_is_free_ = false;
+  Instant way_known_until_;
 };
 
 }  // namespace cairn::client

@@ -82,6 +82,7 @@ class FrameReads {
     ReadMode mode;
     std::optional<PartsFetch> parts;
     std::optional<SegmentReader::Pending> plain;
+    std::size_t number = 0;     ///< Among those that are started together.
     bool cut_by_owner = false;  ///< That has been tried, for an evicted segment.
   };
   struct Segment {
@@ -110,6 +111,8 @@ class FrameReads {
   void start_cut(Fetch& fetch) const;
   /// Hands over the wants of a range that is early or cut. False if that has failed.
   bool finish_quickly(Fetch& fetch, bool remember);
+  /// Keeps all reads from the buffer moving until the first has ended or, if order does not matter, any.
+  std::list<Fetch>::iterator await_any(std::list<Fetch>& pending) const;
   void run();
   void deliver(const Range& range, const Buffer& stored, bool remember);
   /// Null if the frame went straight to the one place that wants it.

@@ -21,6 +21,11 @@ constexpr Lane lane_for(Priority priority) {
   return priority == Priority::small_read ? Lane::small : Lane::bulk_read;
 }
 
+/// Whether parity can stand in for any of its shards at about no cost.
+constexpr bool nearly_whole(const format::FrameRef& range) {
+  return range.length + range.segment.shard_bytes() >= range.segment.length;
+}
+
 /// What a node replies to a ReadShard `with_checksum`.
 Buffer append_checksum(const Buffer& bytes);
 
@@ -33,6 +38,10 @@ class ShardFetch {
   /// nodes that answered prove that too few shards are left, with Corrupt if no set of them is right, and
   /// otherwise with Unavailable.
   Result<Buffer> finish();
+  /// Takes what has come, and asks for what that shows to be needed. Returns whether finish would not wait.
+  bool advance();
+  /// Waits until it is time to advance again.
+  void pause() const;
   /// Reads around the nodes that a newer map calls slow or down, and a proxy that has failed. Waits for
   /// nothing.
   void steer();
@@ -46,6 +55,7 @@ class ShardFetch {
     std::uint32_t end = 0;
 
     bool empty() const { return begin == end; }
+    std::uint32_t size() const { return end - begin; }
     bool covers(const Span& other) const { return begin <= other.begin && other.end <= end; }
     Span with(const Span& other) const;
   };
@@ -55,7 +65,7 @@ class ShardFetch {
   /// To drop one spares its node the reply.
   struct Request {
     Span asked;
-    std::optional<Instant> offered;  ///< When it was sent, if its node may decline it.
+    unsigned price = 0;  ///< See ReadShard.
     std::future<Result<Buffer>> reply;
     std::unique_ptr<std::stop_source, Withdraw> call;
     Buffer bytes;
@@ -69,16 +79,32 @@ class ShardFetch {
   struct Shard : Request {
     Span wanted;
     bool avoided = false;  ///< Its node is thought to be down or slow, so it is a last resort.
+    bool outrun = false;   ///< It is avoided only as its node has just lost a race, so it may stand in.
     bool ever_asked = false;
-    Request stand_in;       ///< For the span that rebuilds late shards, which it races.
-    Instant raced;          ///< When that was asked for.
-    Instant declined;       ///< When its node last had no time for that.
-    bool left_out = false;  ///< Of the set that is being tried.
+    bool has_place = false;  ///< A reply has been sent to its part of `whole_`.
+    Request stand_in;        ///< For what it lacks of the span that rebuilds late shards, which it races.
+    Instant raced;           ///< When that was asked for.
+    bool left_out = false;   ///< Of the set that is being tried.
 
     bool out() const { return avoided || left_out || !failure.ok(); }
     /// Its reply has not been taken.
     bool late() const { return !out() && reply.valid(); }
     bool awaited() const { return !out() && under_way(); }
+    /// What to ask for, so that it has the span and all that is wanted of it.
+    Span rest_of(Span span) const;
+    /// The stand-in's bytes have come, and join its own.
+    void adopt_stand_in();
+    /// Withdraws its request, as others are quicker.
+    void pass_over();
+  };
+  enum class Progress : std::uint8_t { waiting, plan_anew, came };
+  /// For the replies to one plan.
+  struct Waiting {
+    Instant began;
+    Instant moved;  ///< When the last was seen to have come, before any race.
+    Instant insists;
+    std::ptrdiff_t awaited;
+    bool racing;
   };
 
   /// The span that must be rebuilt from other shards.
@@ -88,7 +114,7 @@ class ShardFetch {
   /// Asks for whatever is still needed. False if that cannot be enough.
   bool plan();
   void ask(std::uint32_t index, Span span);
-  Request send(std::uint32_t index, Span span, const Buffer& place = {}, Millis only_if_within = 0ms);
+  Request send(std::uint32_t index, Span span, const Buffer& place = {}, unsigned price = 0);
   NodeId holder_of(const Shard& shard) const;
   /// Gives up the wanted or awaited shards of such nodes, as far as parity allows. Returns whether it did.
   bool avoid_slow();
@@ -98,16 +124,23 @@ class ShardFetch {
   bool take_replies();
   /// What is missing or late.
   Span lacking() const;
-  /// Asks for what would rebuild that, if there are enough shards. See ReadShard for `only_if_within`.
-  bool ask_stand_ins(Millis only_if_within);
-  /// Whether its node has time, and one byte comes from there at once. It waits for that.
-  bool way_is_free(const Shard& shard, Millis only_if_within);
+  /// Whether idle nodes may stand in for late shards.
+  bool races() const { return options_.priority == Priority::checkpoint && !options_.verify; }
+  /// Leaves out the nodes that have just lost a race, if parity can take their place at no cost.
+  void avoid_outrun();
+  /// The same for those whose lines are far longer than the others'. Returns whether it must plan anew.
+  bool avoid_long_lines(const commit::ClusterMap& map);
+  /// Asks for what would rebuild that, unless it is too soon. Busy nodes send it only if it must `insist`.
+  /// False if there are too few shards.
+  bool ask_stand_ins(bool insist);
+  /// Whether one byte comes from its node at once. It waits for that.
+  bool way_is_free(const Shard& shard);
   /// Gives up the late shards if what has come can rebuild them. Returns whether it did.
   bool stand_ins_win();
   /// How long the last shard may take before even busy nodes must stand in for it.
   Millis patience() const;
-  /// Waits until enough replies have come. False if it must plan anew first.
-  bool collect();
+  /// Whether enough replies have come.
+  Progress collect();
   Buffer assemble() const;
   /// The bytes from some set of shards whose frames pass, or none.
   Buffer search();
@@ -128,7 +161,10 @@ class ShardFetch {
   std::vector<Shard> shards_;
   Buffer whole_;  ///< If the range lies in several shards, their replies arrive here, side by side.
   Instant began_ = Clock::now();
-  std::optional<Clock::duration> scout_took_;  ///< The first stand-in that a node had time for.
+  std::optional<Waiting> wait_;
+  std::optional<Result<Buffer>> result_;
+  unsigned price_ = 0;  ///< Of its race.
+  bool planned_ = false;
   commit::MapStamp steered_by_;
   bool redirected_ = false;
   bool last_resort_ = false;  ///< It needs the slow nodes too.

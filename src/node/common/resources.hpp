@@ -9,6 +9,7 @@
 #include "client/segments/memory_pool.hpp"
 #include "node/common/answered_looks.hpp"
 #include "node/common/readers_share.hpp"
+#include "node/common/read_line.hpp"
 #include "node/common/watch.hpp"
 #include "store/disk_set.hpp"
 
@@ -61,6 +62,7 @@ struct Resources {
   AddressBook book{membership_of(config)};  ///< For the catalog. It learns only what is on this disk.
   AnsweredLooks answered_looks;
   ReadersShare readers_share;
+  const std::shared_ptr<ReadLine> read_line = std::make_shared<ReadLine>();
 
   const std::unique_ptr<archive::Archive> archive;
   store::DiskSet store;

@@ -59,9 +59,6 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
   });
 
   router.on_call<ReadShard>([this](const ReadShard& request, net::Call<ReadShard> call) {
-    const bool optional = request.only_if_within > 0ms;
-    if (optional && line_->behind(call.client, request.only_if_within, Clock::now()))
-      return call.reply(failure(Errc::unavailable, "node {} has other reads to serve", node_.self));
     const std::uint64_t place =
         format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) + request.id.index;
     if (request.may_redirect && hot_.note(place)) return call.reply(Buffer());
@@ -73,13 +70,18 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
         bytes.ok() ? reply(client::append_checksum(bytes.value())) : reply(bytes.failure());
       };
     }
-    if (request.priority == Priority::checkpoint && !optional) {
-      done = [reply = std::move(done), turn = line_->join(call.client, Clock::now())](Result<Buffer> bytes) {
-        bytes.ok() ? reply(bytes.value().holding(turn)) : reply(bytes.failure());
+    const auto start = [=, this, client = call.client, withdrawn = call.withdrawn](ReadLine::Place turn) {
+      const auto reply = [done, turn = std::move(turn)](Result<Buffer> bytes) {
+        bytes.ok() ? done(bytes.value().holding(turn)) : done(bytes.failure());
       };
-    }
-    read(request.id, request.offset, request.length, request.verify, request.priority, std::move(done),
-         call.client, call.withdrawn);
+      read(request.id, request.offset, request.length, request.verify, request.priority, reply, client,
+           withdrawn);
+    };
+    if (request.price > 0 && node_.store.holds(request.id))
+      return node_.read_line->join_when_short({call.client, request.length, call.withdrawn, start},
+                                              request.price);
+    start(request.priority == Priority::checkpoint ? node_.read_line->join(call.client, request.length)
+                                                   : nullptr);
   });
 
   serve_now<ListHeld>(router,
@@ -131,6 +133,7 @@ void ShardService::read(const format::ShardId& id, std::uint32_t offset, std::ui
 }
 
 void ShardService::stop() {
+  node_.read_line->clear();
   while (under_way_ > 0) std::this_thread::sleep_for(1ms);
 }
 

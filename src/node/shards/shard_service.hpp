@@ -5,7 +5,6 @@
 #include "node/common/resources.hpp"
 #include "node/shards/hot_spots.hpp"
 #include "node/shards/outcome_handler.hpp"
-#include "node/shards/read_line.hpp"
 
 namespace cairn::node {
 
@@ -32,7 +31,6 @@ class ShardService {
   Budget small_reads_{node_.memory.small_reads};
   Budget bulk_reads_{node_.memory.bulk_reads};
   HotSpots hot_;
-  const std::shared_ptr<ReadLine> line_ = std::make_shared<ReadLine>();
   std::atomic<std::size_t> under_way_ = 0;
 };
 

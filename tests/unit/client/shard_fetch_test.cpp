@@ -28,6 +28,7 @@ class Fetch : public testing::Test {
     std::copy_n(frame.data(), length, whole.data());
     std::ranges::copy(whole.span(), padded.data());
     shards = format::cut(segment, padded);
+    map.read_waits.resize(width);
     map.groups = {commit::Group(width)};
     for (NodeId node = 0; node < width; ++node) slot_of(node) = {node};
     publish();
@@ -51,10 +52,17 @@ class Fetch : public testing::Test {
   }
 
   void serve(NodeId node, const protocol::ReadShard& request, const net::Call<protocol::ReadShard>& call) {
+    if (request.price > 0) ++offers[node];
+    serve_when_idle(node, request, call);
+  }
+
+  void serve_when_idle(NodeId node, const protocol::ReadShard& request,
+                       const net::Call<protocol::ReadShard>& call) {
     const Callback<Buffer>& reply = call.reply;
-    if (request.only_if_within > 0ms) {
-      ++offers[node];
-      if (!idle[node]) return reply(Status{Errc::unavailable, "declined"});
+    if (request.price > 0 && !idle[node]) {
+      if (!call.withdrawn.stop_requested())
+        network.schedule(5ms, [=, this] { serve_when_idle(node, request, call); });
+      return;
     }
     asked_bytes[node] += request.length;
     const Reply kind = replies[node];
@@ -118,7 +126,7 @@ class Fetch : public testing::Test {
   std::array<std::atomic<int>, spare + 1> connections{};
   std::array<std::atomic<int>, spare + 1> delays{};  ///< Of its bytes, in ms.
   std::array<std::atomic<bool>, spare + 1> idle{};
-  std::array<std::atomic<int>, spare + 1> offers{};  ///< Requests that it may decline.
+  std::array<std::atomic<int>, spare + 1> offers{};  ///< Requests that wait until it is idle.
   std::array<std::atomic<std::uint64_t>, spare + 1> readers{};
   std::atomic<bool> second_reader = false;  ///< A node has been asked for shards on two connections.
   std::array<net::test::Mailbox<net::Call<protocol::ReadShard>>, spare + 1> held;
@@ -127,7 +135,7 @@ class Fetch : public testing::Test {
   const std::vector<Address> addresses = listen();
   Links links{network, addresses};
   std::shared_ptr<HostProxy> proxy;
-  Millis idle_trip = net::test::long_wait;
+  Millis idle_trip = 200ms;
 };
 
 TEST_F(Fetch, OnlyTheWantedBytesAreAskedFor) {
@@ -252,10 +260,10 @@ TEST_F(Fetch, IdleNodesStandInForAnyTwoLateOnes) {
   }
 }
 
-TEST_F(Fetch, BusyNodesAreAskedAgainUntilTheyHaveTime) {
+TEST_F(Fetch, BusyNodesStandInOnceTheyHaveTime) {
   replies[0] = replies[1] = Reply::none;
   auto read = std::async(std::launch::async, [&] { return reads(0, 2 * shard_bytes); });
-  EXPECT_TRUE(net::test::eventually([&] { return offers[2] > 1; }));
+  EXPECT_TRUE(net::test::eventually([&] { return offers[2] + offers[3] > 1; }));
   for (NodeId node = 2; node < width; ++node) EXPECT_EQ(asked_bytes[node], 0U);
   for (auto& node : idle) node = true;
   EXPECT_TRUE(read.get());
@@ -266,10 +274,36 @@ TEST_F(Fetch, NothingIsAddedToALinkOnWhichAByteIsLate) {
   for (auto& node : idle) node = true;
   for (auto& reply : replies) reply = Reply::none;
   auto read = std::async(std::launch::async, [&] { return reads(0, 2 * shard_bytes); });
-  EXPECT_TRUE(net::test::eventually([&] { return offers[2] > 1; }));
+  EXPECT_TRUE(net::test::eventually([&] { return offers[2] + offers[3] > 1; }));
   for (NodeId node = 2; node < width; ++node) EXPECT_LT(asked_bytes[node], shard_bytes);
   for (NodeId node = 0; node < 2; ++node) held[node].take().reply(Buffer::copy_of(shards[node]));
   EXPECT_TRUE(read.get());
+}
+
+TEST_F(Fetch, AWholeSegmentLeavesLongLinesAndCostsNoMore) {
+  map.read_waits[1] = map.read_waits[2] = {10s, true};
+  publish();
+  EXPECT_TRUE(reads(0, length));
+  const std::uint32_t one = shard_bytes;
+  EXPECT_THAT(take_asked_bytes(), testing::ElementsAre(one, 0, 0, one, one, one, 0));
+}
+
+TEST_F(Fetch, AReadInALineThatProvesLongIsWithdrawn) {
+  replies[1] = Reply::none;
+  ShardFetch fetch = start(0, length);
+  const auto call = held[1].take();
+  map.read_waits[1] = {10s, true};
+  publish();
+  fetch.steer();
+  EXPECT_TRUE(net::test::eventually([&] { return call.withdrawn.stop_requested(); }));
+  EXPECT_TRUE(text_of(fetch.finish().value()) == text_of(whole));
+}
+
+TEST_F(Fetch, OfThreeLateNodesOneIsEnough) {
+  for (auto& node : idle) node = true;
+  replies[0] = replies[1] = Reply::none;
+  delays[2] = 500;
+  EXPECT_TRUE(reads(0, length));
 }
 
 TEST_F(Fetch, AStandInThatFailsIsReplaced) {
@@ -294,13 +328,20 @@ TEST_F(Fetch, AnyMixOfLateShardsAndTwoBadOnesGivesTheBytes) {
       replies[node] = Reply::bytes;
       idle[node] = random() % 8 != 0;
       delays[node] = random() % 3 == 0 ? static_cast<int>(random() % 1600) : 0;
+      map.read_waits[node] = {Millis(random() % 3 == 0 ? random() % 9000 : 0), true};
     }
+    publish();
     for (auto bad = random() % 3; bad > 0; --bad) {
       const Reply kind = std::array{Reply::missing, Reply::damaged, Reply::busy}.at(random() % 3);
       replies[random() % width] = kind;
     }
-    const std::uint32_t offset = random() % length;
-    EXPECT_TRUE(reads(offset, 1 + random() % (length - offset))) << round;
+    const bool all = random() % 3 == 0;
+    const std::uint32_t offset = all ? 0 : random() % length;
+    const std::uint32_t size = all ? length : 1 + random() % (length - offset);
+    ShardFetch fetch = start(offset, size);
+    std::ranges::shuffle(map.read_waits, random);
+    publish();
+    EXPECT_TRUE(text_of(fetch.finish().value()) == text_of(whole.slice(offset, size))) << round;
   }
 }
 
@@ -377,9 +418,7 @@ TEST_F(ProxiedFetch, ItAsksTheNodesItselfOnceTheProxyHasEnded) {
   ASSERT_TRUE(net::test::eventually([&] { return !proxy->usable(); }));
   // Those that wait behind another must not ask one after another.
   fetch.steer();
-  for (NodeId node = 0; node < calls.size(); ++node)
-    held[node].take().reply(
-        Buffer::copy_of(shards[node].slice(0, std::min(shard_bytes, length - node * shard_bytes))));
+  for (NodeId node = 0; node < calls.size(); ++node) held[node].take().reply(Buffer::copy_of(shards[node]));
   EXPECT_TRUE(text_of(fetch.finish().value()) == text_of(whole));
 }
 

@@ -49,6 +49,23 @@ class FlightLimits : public testing::Test {
   Instant now = Clock::now();
 };
 
+TEST_F(FlightLimits, AQueueThatLengthensNoRoundTripIsBoundedToo) {
+  for (int step = 0; step < 60'000; ++step) {
+    limit.note_wait();
+    limit.note({0ms, false, 10'000}, now += 1ms);
+  }
+  EXPECT_THAT(limit.bytes(), AllOf(Ge(10'000 * 200), Le(10'000 * 400)));
+}
+
+TEST_F(FlightLimits, TheQueueIsShorterWhileCellsAreReadAndTheLinkAsFull) {
+  run({100'000});
+  limit.note_small_read(now);
+  const Outcome outcome = run({100'000}, tuning::small_read_memory);
+  EXPECT_EQ(outcome.share_used, 1);
+  EXPECT_LE(outcome.queue, tuning::least_flight);
+  EXPECT_GE(run({100'000}).queue, tuning::longest_queue * 4 / 5);
+}
+
 TEST_F(FlightLimits, ItFollowsTheLinkWithinItsBounds) {
   for (const std::size_t bytes_per_ms : {100'000, 1'000'000, 10'000}) {
     const Outcome outcome = run({bytes_per_ms});

@@ -34,7 +34,7 @@ class Windows : public testing::Test {
   void pass_round(std::chrono::microseconds least_delay, std::chrono::microseconds other_delays,
                   Owner client = Owner::none) {
     now += tuning::shortest_queue + least_delay;
-    window->note({least_delay}, client, now);
+    window->note({least_delay, false, tuning::most_window_bytes}, client, now);
     for (std::size_t i = 1; i < tuning::round_samples; ++i) window->note({other_delays}, client, now);
   }
 
