@@ -123,7 +123,7 @@ void stream_between_threads(Tls tls, int pairs) {
         loopback(accept_on(loopback(0), {&receiver.loops, &receiver.loops, &receiver.loops},
                            [&](auto&, auto plain) { receiver.start(std::move(plain), serving); }));
     sender.loops.next()->post([&, address] {
-      sender.dialing = dial(*sender.loops.next(), address, Traffic::bulk,
+      sender.dialing = dial(*sender.loops.next(), address, 0,
                             [&](auto plain) { sender.start(std::move(plain.value()), asking); });
     });
   }

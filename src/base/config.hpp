@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/clock.hpp"
+#include "base/dscp.hpp"
 #include "base/limits.hpp"
 #include "base/tls.hpp"
 
@@ -51,6 +52,7 @@ struct ClientConfig {
   std::string cluster;  ///< If given, only nodes with this ClusterConfig::name may answer.
   SpoolConfig spool;
   bool local_home = false;  ///< A client first turns to a node on its own host, as in a job's buffer.
+  Dscp dscp;
 };
 
 struct NodeConfig {
@@ -89,6 +91,7 @@ struct ClusterConfig {
   std::string name;  ///< Random. See node/identity/cluster_line.hpp.
   std::optional<JobConfig> job;
   Protection protection;  ///< See protection_of.
+  Dscp dscp;
 
   /// With the owner's credential.
   ClientConfig for_clients() const;

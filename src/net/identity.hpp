@@ -3,18 +3,19 @@
 #include <mutex>
 
 #include "base/credential.hpp"
+#include "base/dscp.hpp"
 #include "base/tls.hpp"
 #include "net/certificates.hpp"
 #include "net/tickets.hpp"
 
 namespace cairn::net {
 
-/// Who a process is, and when it wants TLS. Safe on many threads.
+/// Who a process is, when it wants TLS, and how it marks its packets. Safe on many threads.
 class Identity {
  public:
   /// `secret` is a credential, or the cluster's secret, without which it cannot serve.
-  explicit Identity(std::string secret, Tls setting = Tls::on)
-      : secret(std::move(secret)), credential(Credential::parse(this->secret)), tls(setting) {}
+  explicit Identity(std::string secret, Tls setting = Tls::on, Dscp points = {})
+      : secret(std::move(secret)), credential(Credential::parse(this->secret)), tls(setting), dscp(points) {}
 
   /// Made when first needed, since that takes longer than many a command.
   const TlsContext& client_context() const {
@@ -35,6 +36,7 @@ class Identity {
   const std::string secret;
   const Credential credential;
   const Tls tls;
+  const Dscp dscp;
 
  private:
   mutable std::once_flag made_;

@@ -10,8 +10,8 @@
 namespace cairn::net {
 
 struct Network::Impl {
-  Impl(std::string secret, unsigned threads, Tls tls)
-      : identity(std::make_shared<Identity>(std::move(secret), tls)), loops(threads, backs_off()) {}
+  Impl(std::string secret, unsigned threads, Tls tls, Dscp dscp)
+      : identity(std::make_shared<Identity>(std::move(secret), tls, dscp)), loops(threads, backs_off()) {}
 
   bool backs_off() const { return identity->credential.id != CredentialId::node; }
 
@@ -24,8 +24,8 @@ struct Network::Impl {
   bool stopped = false;
 };
 
-Network::Network(std::string secret, unsigned threads, Tls tls)
-    : impl_(std::make_shared<Impl>(std::move(secret), threads, tls)) {}
+Network::Network(std::string secret, unsigned threads, Tls tls, Dscp dscp)
+    : impl_(std::make_shared<Impl>(std::move(secret), threads, tls, dscp)) {}
 
 Network::~Network() { stop(); }
 
@@ -35,7 +35,7 @@ std::uint16_t Network::listen(const Address& address, ServerHooks hooks) {
   if (!impl_->express) impl_->express.emplace(1 + impl_->loops.size() / tuning::threads_per_express);
   if (!impl_->control) impl_->control.emplace(1);
   return accept_on(address, {&impl_->loops, &*impl_->express, &*impl_->control},
-                   make_server(impl_->identity, address.host, std::move(hooks)));
+                   make_server(impl_->identity, address.host, std::move(hooks)), impl_->identity->dscp);
 }
 
 std::shared_ptr<Channel> Network::connect(const Address& address, ChannelHooks hooks) {

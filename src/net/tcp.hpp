@@ -8,9 +8,13 @@
 
 namespace cairn::net {
 
+constexpr std::uint8_t code_point(Dscp dscp, Traffic traffic) {
+  return traffic == Traffic::bulk ? 0 : traffic == Traffic::express ? dscp.express : dscp.control;
+}
+
 /// Looks up the name in the background, and tries its addresses in turn. Call it on the loop's thread,
 /// where `done` runs later. Dropping the result, on that thread too, gives up without calling `done`.
-[[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address, Traffic traffic,
+[[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address, std::uint8_t point,
                                          Callback<std::unique_ptr<Stream>> done);
 
 /// Runs on the thread of the loop to which the stream belongs.
@@ -21,7 +25,7 @@ using LoopsByKind = std::array<Loops*, 3>;
 
 /// Accepts connections and spreads each kind over its loops, until those stop. Returns the port. Throws
 /// IoError.
-std::uint16_t accept_on(const Address& address, const LoopsByKind& loops, OnAccept on_accept);
+std::uint16_t accept_on(const Address& address, const LoopsByKind& loops, OnAccept on_accept, Dscp dscp = {});
 
 /// An abstract socket, which no network carries and the kernel frees with its process. `dial` takes it too.
 /// Neither end talks to another user.

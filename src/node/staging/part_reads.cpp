@@ -53,6 +53,7 @@ PartReads::PartReads(Resources& node, ShardService& shards, ReadEvicted read_evi
         if (!range.valid() || range.length > ReadParts::longest_range_bytes || request->parts.empty() ||
             request->parts.size() > ReadParts::most_parts || bytes_of_parts(*request) > range.length)
           fail(Errc::invalid, "no such parts can be cut out of a segment");
+        if (request->frames.priority == Priority::small_read) node_.links().inflow()->note_small_read();
         const std::uint64_t place =
             mix(format::hash_of(range.segment.id) + range.offset) + request->parts[0].skip;
         if (request->frames.may_redirect && hot_.note(place)) return call.reply(Buffer());
