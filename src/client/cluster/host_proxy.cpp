@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "base/budget.hpp"
+#include "client/cluster/common_reads.hpp"
 
 namespace cairn::client {
 namespace {
@@ -14,11 +14,6 @@ constexpr Millis proxy_open_for = 30s;
 
 /// It has one thread, and does about half of the work for each byte.
 constexpr unsigned cores_per_proxy = 2;
-
-/// What a node is to blame for comes back as one of these. Any other failure is the proxy's own.
-constexpr bool from_node(Errc code) {
-  return code == Errc::not_found || code == Errc::corrupt || code == Errc::io;
-}
 
 struct ReadByProxy {
   static constexpr std::uint16_t type = 1;
@@ -63,7 +58,7 @@ class ProxyService : public std::enable_shared_from_this<ProxyService> {
         request.node, Lane::bulk_read, request.read, {.silence = request.silence},
         [turn, memory, reply = call.reply](Result<Buffer> bytes) {
           if (bytes.ok()) return reply(bytes.value().holding(memory));
-          reply(Status{from_node(bytes.code()) ? bytes.code() : Errc::io, bytes.failure().message});
+          reply(blame_node(bytes.failure()));
         },
         {}, {}, call.withdrawn);
   }

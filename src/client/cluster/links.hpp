@@ -17,6 +17,10 @@ namespace cairn::client {
 /// A call on `single` has one that ends with it.
 enum class Lane : std::uint8_t { small, bulk_read, bulk_write, single };
 
+constexpr Lane lane_for(Priority priority) {
+  return priority == Priority::small_read ? Lane::small : Lane::bulk_read;
+}
+
 /// How long a node may give no sign of life before its work goes to another.
 constexpr Millis silence_grace = 500ms;
 

@@ -26,7 +26,6 @@ struct PutShard {
   bool repairs = false;
 };
 
-/// With `may_redirect`, a node that many ask for the same bytes replies with none: use ReadShared then.
 struct ReadShard {
   static constexpr std::uint16_t type = 11;
   using Reply = Buffer;
@@ -35,14 +34,26 @@ struct ReadShard {
   std::uint32_t length = 0;
   Priority priority = Priority::checkpoint;
   bool verify = false;
-  bool may_redirect = false;
+  /// If not zero, a node that has lately sent these bytes so often replies with none: use ReadCommon then.
+  std::uint8_t most_copies = 0;
   bool with_checksum = false;  ///< The bytes are followed by their CRC32C, which shows damage on the way.
   /// If not zero, it only races a late shard, with so many reads in all. It then waits until the node has
   /// time, behind those that cost less.
   std::uint32_t price = 0;
 };
 
-/// Reads whole frames of an evicted segment through its owner node.
+/// Has a node, or a rank of the same host, make a plain read once for all who want the same bytes.
+struct ReadCommon {
+  static constexpr std::uint16_t type = 43;
+  using Reply = Buffer;
+  ReadShard read;
+  NodeId holder = 0;
+  bool for_hosts = false;  ///< The holder has sent enough copies, and the callers serve a host each.
+  Priority priority = Priority::small_read;  ///< Of the reply.
+};
+
+/// Reads whole frames of an evicted segment through its owner node. With `may_redirect`, one that many ask
+/// for the same bytes replies with none: use ReadShared then.
 struct ReadArchived {
   static constexpr std::uint16_t type = 12;
   using Reply = Buffer;
@@ -76,7 +87,7 @@ struct ReadParts {
   std::vector<Part> parts;
 };
 
-/// Reads whole frames through a node's memory, for bytes that many ranks want.
+/// Reads whole frames through a node's memory, for index pages, and evicted bytes that many ranks want.
 struct ReadShared {
   static constexpr std::uint16_t type = 13;
   using Reply = Buffer;

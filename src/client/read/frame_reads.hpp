@@ -32,7 +32,8 @@ class FrameReads {
     std::function<void()> after_small;    ///< If set, it follows each small read that had to fetch.
     /// Whether a frame of which a small read wants little had better be fetched whole, and remembered.
     std::function<bool(const format::FrameRef&, bool of_small_blocks)> wanted_again;
-    std::function<void()> make_room;  ///< Precedes fetching more than a quarter of the window.
+    std::function<void()> make_room;     ///< Precedes fetching more than a quarter of the window.
+    std::function<bool()> guess_common;  ///< Whether other ranks are likely to want the next short range too.
   };
   using Sink = std::function<void(const void*, std::size_t)>;
 
@@ -75,6 +76,7 @@ class FrameReads {
     std::span<const Want> wants;
     EarlyBytes::Pieces early;  ///< If the frames were read ahead.
     bool cut = false;          ///< A node is to send only the wants, which need not touch all the frames.
+    bool likely_common = false;
   };
   /// A range that is under way. If it is early or cut, it has a plain read only once that has failed.
   struct Fetch {

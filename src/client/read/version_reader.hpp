@@ -9,8 +9,9 @@ namespace cairn::client {
 
 class VersionReader {
  public:
-  /// With `restart`, whole segments are staged at the first touch.
-  VersionReader(std::shared_ptr<Context> context, const commit::Record& record, bool restart);
+  /// With `restart`, whole segments are staged at the first touch. `ranks` open it together.
+  VersionReader(std::shared_ptr<Context> context, const commit::Record& record, bool restart,
+                std::uint32_t ranks = 1);
 
   const VersionInfo& info() const { return info_; }
   std::optional<BlockInfo> stat(std::string_view key) const;
@@ -61,6 +62,7 @@ class VersionReader {
   const std::string name_;
   const TxnId txn_;
   const bool restart_;
+  std::atomic<int> common_guesses_;        ///< How many more short reads are taken for common ones.
   std::atomic<bool> turns_stuck_ = false;  ///< Paused holders would otherwise delay every read.
   SegmentReader segments_;
   const format::IndexReader index_;

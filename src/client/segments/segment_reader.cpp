@@ -68,7 +68,6 @@ NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint3
 
 SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const ReadMode& mode) {
   Pending pending{range, mode};
-  const bool may_redirect = mode.sharing == Sharing::if_hot;
   if (session_.archive) {
     pending.from_node = session_.archive->start(range, patience_.timeout);
   } else if (mode.sharing == Sharing::always) {
@@ -79,10 +78,15 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
     pending.from_buffer.emplace(
         session_.links, range,
         FetchOptions{.priority = mode.priority,
-                     .may_redirect = may_redirect,
+                     .sharer = mode.sharing == Sharing::if_hot ? sharer_ : nullptr,
+                     .likely_common = mode.likely_common,
                      .proxy = mode.priority == Priority::checkpoint ? proxy_for(range.length) : nullptr});
   }
   return pending;
+}
+
+void SegmentReader::share_common_bytes(TxnId version, std::size_t memory_bytes, bool in_team) {
+  sharer_ = std::make_shared<HostSharer>(session_, version, memory_bytes, in_team);
 }
 
 void SegmentReader::share_connections(std::size_t memory_bytes) {
@@ -200,9 +204,10 @@ Result<Buffer> SegmentReader::first_try(Pending& pending) {
 
 Result<Buffer> SegmentReader::try_buffer(const Pending& read, Millis silence) {
   const auto fetch = [&](bool verify) {
-    return checked(
-        ShardFetch(session_.links, read.range, {read.mode.priority, verify, false, silence}).finish(),
-        read.range);
+    return checked(ShardFetch(session_.links, read.range,
+                              {.priority = read.mode.priority, .verify = verify, .silence = silence})
+                       .finish(),
+                   read.range);
   };
   Result<Buffer> plain = fetch(false);
   return plain.code() == Errc::corrupt ? fetch(true) : plain;

@@ -13,6 +13,7 @@ struct ReadMode {
   bool stage = false;  ///< If the segment is evicted, the rest of it will be wanted too.
   /// Whether to go through a node's memory: for index pages, when told to, or never, as that node does.
   enum class Sharing : std::uint8_t { always, if_hot, never } sharing = Sharing::if_hot;
+  bool likely_common = false;  ///< It goes to the host's sharer without asking its nodes first.
 };
 
 /// The node that fetches a segment from the archive, or with `skip` the ones that stand in for it.
@@ -45,6 +46,8 @@ class SegmentReader {
   /// From now on, bulk reads first try the connections of another of this host's ranks. If it is this one, it
   /// holds up to `memory_bytes` for them.
   void share_connections(std::size_t memory_bytes);
+  /// Bytes that prove to be common will come through the host's sharer. Call it before any read.
+  void share_common_bytes(TxnId version, std::size_t memory_bytes, bool in_team);
   /// `range` is whole frames.
   Pending start(const format::FrameRef& range, const ReadMode& mode);
   /// Throws Unavailable, Lost or Corrupt.
@@ -82,6 +85,7 @@ class SegmentReader {
   Session& session_;
   const Patience patience_;
   TxnId version_ = TxnId::none;
+  std::shared_ptr<HostSharer> sharer_;
   std::mutex mutex_;
   std::shared_ptr<HostProxy> proxy_;
   std::size_t bulk_bytes_ = 0;

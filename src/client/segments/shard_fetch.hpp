@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/cluster/host_proxy.hpp"
+#include "client/cluster/host_sharer.hpp"
 #include "client/segments/shard_search.hpp"
 
 namespace cairn::client {
@@ -11,15 +12,12 @@ struct FetchOptions {
   /// For when the frames were wrong. All nodes check their whole shards, damage on the way shows, and every
   /// set of shards is tried.
   bool verify = false;
-  bool may_redirect = false;
+  std::shared_ptr<HostSharer> sharer;  ///< If set, what the nodes find to be common comes through it.
+  bool likely_common = false;          ///< All does.
   Millis silence = silence_grace;
   std::shared_ptr<HostProxy> proxy;  ///< If set, the requests go through it while it works.
   Millis idle_trip = 20ms;           ///< A longer round trip shows a full link, or a busy host.
 };
-
-constexpr Lane lane_for(Priority priority) {
-  return priority == Priority::small_read ? Lane::small : Lane::bulk_read;
-}
 
 /// Whether parity can stand in for any of its shards at about no cost.
 constexpr bool nearly_whole(const format::FrameRef& range) {
@@ -34,7 +32,7 @@ class ShardFetch {
   /// Sends the first requests.
   ShardFetch(Links& links, const format::FrameRef& range, const FetchOptions& options);
 
-  /// The bytes, unchecked unless it verifies; none if a node redirected the read. Fails with NotFound if the
+  /// The bytes, unchecked unless it verifies. Fails with NotFound if the
   /// nodes that answered prove that too few shards are left, with Corrupt if no set of them is right, and
   /// otherwise with Unavailable.
   Result<Buffer> finish();
@@ -166,7 +164,9 @@ class ShardFetch {
   unsigned price_ = 0;  ///< Of its race.
   bool planned_ = false;
   commit::MapStamp steered_by_;
-  bool redirected_ = false;
+  /// Others wait for the same shards, and would each fetch stand-ins of their own.
+  const std::shared_ptr<std::atomic<bool>> common_ =
+      std::make_shared<std::atomic<bool>>(options_.likely_common);
   bool last_resort_ = false;  ///< It needs the slow nodes too.
   bool thorough_ = false;     ///< See search_shard.
   bool gave_up_ = false;      ///< A straggler that nothing could race. That is done only once.

@@ -212,13 +212,12 @@ ShardFetch::Progress ShardFetch::collect() {
   if (awaited == 1 && !gave_up_ && wait.insists == Instant::max()) wait.insists = now + patience() + waited;
   const bool insist = now >= wait.insists;
   const bool stands_out = few || (nearly_whole(range_) && 2 * awaited <= std::ssize(shards_));
-  wait.racing |= insist || (races() && stands_out && now - wait.moved >= idle_grace);
+  wait.racing |= insist || (races() && !*common_ && stands_out && now - wait.moved >= idle_grace);
   if (!wait.racing && first != shards_.end()) return Progress::waiting;
 
-  if (!take_replies() || redirected_) return Progress::plan_anew;
+  if (!take_replies()) return Progress::plan_anew;
   if (std::ranges::none_of(shards_, &Shard::late) || (!options_.verify && stand_ins_win()))
     return Progress::came;
-  if (redirected_) return Progress::plan_anew;
   if (!wait.racing || (!options_.verify && ask_stand_ins(insist)) || !insist) return Progress::waiting;
   gave_up_ = std::ranges::find_if(shards_, &Shard::late)->avoided = true;
   return Progress::plan_anew;

@@ -16,6 +16,7 @@ using commit::Access;
 constexpr std::uint16_t first_node_type = 100;
 
 TxnId txn_in(const ReadShard& request) { return request.id.segment.pack.txn; }
+TxnId txn_in(const ReadCommon& request) { return txn_in(request.read); }
 TxnId txn_in(const ReadArchived& request) { return request.range.segment.id.pack.txn; }
 TxnId txn_in(const ReadParts& request) { return txn_in(request.frames); }
 TxnId txn_in(const ReadShared& request) { return request.range.segment.id.pack.txn; }
@@ -55,6 +56,8 @@ RequiredAccess demand_of(std::uint16_t type) {
   switch (type) {
     case ReadShard::type:
       return {Access::read, txn_of<ReadShard>};
+    case ReadCommon::type:
+      return {Access::read, txn_of<ReadCommon>};
     case ReadArchived::type:
       return {Access::read, txn_of<ReadArchived>};
     case ReadParts::type:

@@ -8,8 +8,8 @@
 #include "client/cluster/session.hpp"
 #include "client/segments/memory_pool.hpp"
 #include "node/common/answered_looks.hpp"
-#include "node/common/readers_share.hpp"
 #include "node/common/read_line.hpp"
+#include "node/common/readers_share.hpp"
 #include "node/common/watch.hpp"
 #include "store/disk_set.hpp"
 
@@ -23,21 +23,22 @@ struct MemoryPlan {
   std::size_t message_heads = unit;
   std::size_t handshakes = 3 * unit;
   std::size_t listings = unit;
-  std::size_t bulk_reads = 7 * unit;
+  std::size_t bulk_reads = 6 * unit;
   std::size_t small_reads = 2 * unit;
   std::size_t background = 8 * unit;  ///< Packs being drained and segments being repaired.
   std::size_t pack_checks = unit;
   std::size_t archive_fetches = 18 * unit;  ///< Segments on their way from the archive to the disk.
   std::size_t archive_cache = 4 * unit;
-  std::size_t shared_cache = 4 * unit;
+  std::size_t shared_cache = 2 * unit;
+  std::size_t common_reads = 3 * unit;
   std::size_t index_pages = 2 * unit;
   std::size_t shelved_keys = 2 * unit;
   std::size_t merging_keys = 2 * unit;
 
   constexpr std::size_t sum() const {
     return incoming_shards + message_heads + handshakes + listings + bulk_reads + small_reads + background +
-           pack_checks + archive_fetches + archive_cache + shared_cache + index_pages + shelved_keys +
-           merging_keys;
+           pack_checks + archive_fetches + archive_cache + shared_cache + common_reads + index_pages +
+           shelved_keys + merging_keys;
   }
 };
 static_assert(MemoryPlan{GiB}.sum() == GiB, "the shares add up to the budget");

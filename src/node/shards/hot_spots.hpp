@@ -10,20 +10,20 @@ namespace cairn::node {
 /// Notices bytes that many readers ask for at once. Safe on many threads.
 class HotSpots {
  public:
-  /// Counts a read of the place with that hash, and says whether it should go through a home node instead.
-  bool note(std::uint64_t place) {
+  /// Says whether the place with that hash has lately been read so often. If not, this read counts.
+  bool note(std::uint64_t place, std::uint32_t most_reads = 32) {
     const std::lock_guard lock(mutex_);
     const Instant now = Clock::now();
     Count count = counts_.find(place).value_or(Count{now});
     if (now - count.since > window) count = {now};
-    ++count.reads;
+    const bool hot = count.reads >= most_reads;
+    count.reads += hot ? 0 : 1;
     counts_.insert(place, count, 1);
-    return count.reads > most_reads;
+    return hot;
   }
 
  private:
   static constexpr Millis window = 5s;
-  static constexpr std::uint32_t most_reads = 32;
 
   struct Count {
     Instant since;

@@ -59,9 +59,10 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
   });
 
   router.on_call<ReadShard>([this](const ReadShard& request, net::Call<ReadShard> call) {
-    const std::uint64_t place =
-        format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) + request.id.index;
-    if (request.may_redirect && hot_.note(place)) return call.reply(Buffer());
+    const std::uint64_t place = format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) +
+                                request.id.index + mix(request.length);
+    if (request.most_copies > 0 && node_.store.holds(request.id) && hot_.note(place, request.most_copies))
+      return call.reply(Buffer());
     if (node_.misses_disk && !node_.store.holds(request.id))
       return call.reply(failure(Errc::io, "node {} misses a disk that may have the shard", node_.self));
     Callback<Buffer> done = std::move(call.reply);

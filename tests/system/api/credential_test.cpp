@@ -94,6 +94,7 @@ class Scoped : public Api {
             call(session, ReadArchived{all, false, 20s}).code(),
             call(session, ReadParts{{all, false, 20s}, false, {{0, 0, 1}}}, node).code(),
             call(session, ReadShared{all, 20s}).code(),
+            call(session, ReadCommon{{{segment.id, 0}, 0, 1}, node}).code(),
             call(session, VerifyArchived{segment}).code(),
             call(session, StageSegment{segment}).code(),
             call(session, VerifyShards{segment}).code()};

@@ -366,9 +366,7 @@ TEST_F(ProxiedFetch, NodesSeeOnlyTheProxysConnections) {
   EXPECT_FALSE(second_reader);
 }
 
-TEST_F(ProxiedFetch, ARedirectAndAnEvictionPassThrough) {
-  replies[0] = Reply::redirect;
-  EXPECT_TRUE(start(0, 100).finish().value().empty());
+TEST_F(ProxiedFetch, AnEvictionPassesThrough) {
   for (auto& reply : replies) reply = Reply::missing;
   EXPECT_EQ(start(0, length).finish().code(), Errc::not_found);
 }
@@ -477,9 +475,9 @@ TEST_F(Fetch, NoMixOfSilentAndEarlierHoldersMakesASegmentSeemGone) {
   }
 }
 
-TEST_F(Fetch, ARedirectGivesNoBytes) {
+TEST_F(Fetch, AnEmptyReplyThatNobodyAskedForIsReadAround) {
   replies[1] = Reply::redirect;
-  EXPECT_TRUE(start(0, length).finish().value().empty());
+  EXPECT_TRUE(reads(0, length));
 }
 
 TEST_F(Fetch, BackgroundReadsPassANodeThatNeverAnswersAndEndWithTheNetwork) {
