@@ -101,9 +101,9 @@ def restart(args: argparse.Namespace, cluster: HostedCluster, case: str, run: st
     stored = args.megabytes * 1e6 / seen["compression_ratio"]
     links = args.link * (args.nodes - (args.weak * (1 - SPEED) if case == "slow-links" else 0))
     need = f", which need {stored / links:.2f} s" if links else ""
-    met = max(host["begun_s"] for host in seen["timelines"][-1]["hosts"]) if "timelines" in seen else 0
-    return (f"{case}: {seen['restart_s']['buffer']:.2f} s, the meeting {met:.2f}; CPU {seen['restart_cpu_s']:.1f} s; "
-            f"the nodes sent {sent / stored:.2f} of the stored bytes{need}")
+    met = max(host["begun_s"] for host in seen["timelines"][-1]["hosts"])
+    return (f"{case}: {seen['restart_s']['buffer']:.2f} s, the meeting {met:.2f}; "
+            f"CPU {seen['restart_cpu_s']:.1f} s; nodes sent {sent / stored:.2f} of the stored bytes{need}")
 
 
 def main(args: argparse.Namespace, folder: Path) -> None:

@@ -24,7 +24,7 @@ class Greeter final : public Connection {
 
   void start() {
     begin();
-    dialing_ = dial(*loop(), address_, Traffic::control, [this](Result<std::unique_ptr<Stream>> stream) {
+    dialing_ = dial(*loop(), address_, Dscp().control, [this](Result<std::unique_ptr<Stream>> stream) {
       const auto self = shared_from_this();
       dialing_.reset();
       stream.ok() ? attach(std::move(stream.value())) : close(stream.failure());

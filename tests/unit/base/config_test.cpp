@@ -128,6 +128,10 @@ TEST_F(Config, MistakesNameTheFileAndLine) {
       {"\"2s\"", "0", "line 2: lease: must be at least 1s"},
       {"\"2s\"", "2s", "line 2: not valid TOML"},
       {"lease = \"2s\"", "format = 2\nnovelty = 1", "line 2: format: written for a newer Cairn"},
+      {"lease = \"2s\"", "dscp_express = 64", "line 2: dscp_express: must be from 1 to 63"},
+      {"lease = \"2s\"", "dscp_control = 0", "line 2: dscp_control: must be from 1 to 63"},
+      {"lease = \"2s\"", "dscp_express = 5",
+       "line 2: dscp_express: dscp_express and dscp_control must differ"},
       {"\"slow\"", "\"ftp://x\"", "line 5: url: must be s3://"},
       {"\"slow\"", "\"s3://b\"\naccess_key = \"k\"", "line 6: access_key: give both"},
       {"b0:7420", "b0", "line 7: address: 'b0' is not an address"},
@@ -174,6 +178,7 @@ TEST_F(Config, WhatIsWrittenLoadsAgain) {
   config.secret = "with \"quotes\", a \\ and\na é in it";
   config.archive = {"s3://bucket/prefix", "https://s3.example", "eu-1", "id", "key", "/etc/ca.pem"};
   config.scrub_bytes_per_s = 12345;
+  config.dscp = {46, 48};
   const ClusterConfig loaded = load_cluster_config(file_with(to_toml(config)));
   EXPECT_EQ(loaded.secret, config.secret);
   EXPECT_EQ(loaded.scrub_bytes_per_s, 12345U);
@@ -184,6 +189,8 @@ TEST_F(Config, WhatIsWrittenLoadsAgain) {
   const ClientConfig client = load_client_config(file_with(to_toml(config.for_clients())));
   EXPECT_EQ(client.secret, issue_credential(config.secret, CredentialId::owner));
   EXPECT_EQ(client.nodes, config.for_clients().nodes);
+  EXPECT_EQ(client.dscp, config.dscp);
+  EXPECT_EQ(loaded.for_nodes().dscp, config.dscp);
 }
 
 TEST_F(Config, AClustersFileServesAClientButNotTheReverse) {

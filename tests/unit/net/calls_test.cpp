@@ -97,6 +97,29 @@ TEST_F(Calls, AControlCallPassesTheThreadsOfAllClients) {
   release.set_value();
 }
 
+TEST_F(Calls, ANodeKnowsItsOwnMarksAndTheUsualOnes) {
+  std::promise<void> release;
+  Mailbox<Done> busy;
+  const Dscp chosen{46, 48};
+  Network node(secret, 1, Tls::on, chosen);
+  const auto answer = [](const auto&, const Incoming&, const Respond& respond) { respond(Outgoing{}); };
+  const Address at = loopback(node.listen(loopback(0), {.on_message = answer}));
+  const auto block = [&busy, released = release.get_future().share()](const auto&, const auto&, const auto&) {
+    busy.put({});
+    released.wait();
+  };
+  const auto bulk = client.connect(loopback(node.listen(loopback(0), {.on_message = block})));
+  bulk->notify({echo});
+  busy.take();
+  for (const Dscp dscp : {chosen, Dscp()}) {
+    Network reader(secret, 1, Tls::on, dscp);
+    for (const Traffic traffic : {Traffic::express, Traffic::control})
+      EXPECT_EQ(ask(*reader.connect(at, {.waits_forever = true, .traffic = traffic}), {echo}).code(),
+                Errc::ok);
+  }
+  release.set_value();
+}
+
 TEST_F(Calls, AHostsServiceIsTheFirstProcessWithTheSameCredential) {
   const std::string name = random_token(8);
   const auto served_by = [&](Network& network, const std::string& own) {
