@@ -40,20 +40,31 @@ void check(bool succeeded, std::string_view action, const std::filesystem::path&
 
 bool nothing_there() { return errno == ENOENT || errno == ENOTDIR; }
 
+using Stream = std::unique_ptr<DIR, int (*)(DIR*)>;
+
+/// Null, with errno set, if it fails.
+Stream stream_of(const Descriptor& folder) {
+  const int own = ::openat(folder.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
+  Stream stream(own < 0 ? nullptr : ::fdopendir(own), ::closedir);
+  if (own >= 0 && !stream) ::close(own);
+  return stream;
+}
+
 /// The names in a folder, and their types.
 std::vector<std::pair<std::string, int>> entries_of(const Descriptor& opened,
                                                     const std::filesystem::path& root,
-                                                    std::string_view folder) {
-  dirent** found = nullptr;
-  const int count = ::scandirat(opened.get(), ".", &found, nullptr, nullptr);
-  if (count < 0) check(nothing_there(), "list", root, folder);
+                                                    std::string_view folder, std::string_view prefix = "") {
   std::vector<std::pair<std::string, int>> entries;
-  for (int i = 0; i < count; ++i) {
-    const std::string leaf = found[i]->d_name;
-    if (leaf != "." && leaf != "..") entries.emplace_back(leaf, found[i]->d_type);
-    std::free(found[i]);
+  const Stream stream = stream_of(opened);
+  if (!stream) return check(nothing_there(), "list", root, folder), entries;
+  for (;; CallThread::answered()) {
+    errno = 0;
+    const dirent* entry = ::readdir(stream.get());  // NOLINT(concurrency-mt-unsafe): no other thread has it.
+    if (entry == nullptr) break;
+    const std::string_view leaf = entry->d_name;
+    if (leaf != "." && leaf != ".." && leaf.starts_with(prefix)) entries.emplace_back(leaf, entry->d_type);
   }
-  std::free(static_cast<void*>(found));
+  check(errno == 0 || nothing_there(), "list", root, folder);
   CallThread::answered();
   return entries;
 }
@@ -61,10 +72,8 @@ std::vector<std::pair<std::string, int>> entries_of(const Descriptor& opened,
 /// A copy of an archive has the uploads that were under way, without the links that lead to them. So they go
 /// with their folder's last object. This reads no further than the first that is left.
 void remove_lone_uploads(const Descriptor& folder) {
-  const int own = ::openat(folder.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC);
-  if (own < 0) return;
-  const std::unique_ptr<DIR, int (*)(DIR*)> stream(::fdopendir(own), ::closedir);
-  if (!stream) return void(Descriptor(own));
+  const Stream stream = stream_of(folder);
+  if (!stream) return;
   std::vector<std::string> uploads;
   // NOLINTNEXTLINE(concurrency-mt-unsafe): no other thread has the stream.
   while (const dirent* entry = ::readdir(stream.get())) {
@@ -360,14 +369,15 @@ void FileTree::walk(const std::string& folder, const std::string& prefix, bool d
                     std::vector<std::string>& names) const {
   const Descriptor opened = open_folder(folder);
   if (!opened) return;
-  for (auto [leaf, type] : entries_of(opened, path_, folder)) {
+  const std::string start = prefix.substr(std::min(folder.size(), prefix.size()));
+  for (auto [leaf, type] : entries_of(opened, path_, folder, start)) {
     const std::string name = folder + leaf;
-    if (name + "/" == uploads_folder || leaf.starts_with(upload_prefix) || !name.starts_with(prefix))
-      continue;
+    if (name + "/" == uploads_folder || leaf.starts_with(upload_prefix)) continue;
     struct stat status{};
     if ((type == DT_UNKNOWN || type == DT_LNK) && ::fstatat(opened.get(), leaf.c_str(), &status, 0) == 0) {
       type = IFTODT(status.st_mode);
     }
+    CallThread::answered();
     if (type == DT_REG) names.push_back(name);
     if (type == DT_DIR) deep ? walk(name + "/", prefix, deep, names) : names.push_back(name + "/");
   }

@@ -104,6 +104,10 @@ void write_head(Archive& archive, const NumberedEntry& latest, const Patience& p
     archive.put(head_name(incarnation, latest.position - 1), {Buffer::copy_of(bytes_of(bytes))}, patience);
 }
 
+bool is_latest_name(const Incarnations& listed, const NumberedEntry& head) {
+  return head.position < listed.heads.at(listed.with_head()) + entries_per_name;
+}
+
 bool head_is_lost(Archive& archive, Incarnation incarnation, const Patience& patience) {
   // A writer may move on to the next name between the listing and the read.
   for (std::optional<std::uint64_t> tried;;) {

@@ -32,6 +32,8 @@ std::optional<NumberedEntry> read_head(Archive& archive, const Incarnations& lis
 void write_head(Archive& archive, const NumberedEntry& latest, const Patience& patience);
 /// Whether the latest head that it wrote is gone or damaged. Its last entries may then be gone too.
 bool head_is_lost(Archive& archive, Incarnation incarnation, const Patience& patience);
+/// For the highest head that is listed: whether it is not just the name that has stayed behind a lost one.
+bool is_latest_name(const Incarnations& listed, const NumberedEntry& head);
 /// Leaves or removes a sign that the incarnation has logged nothing but its founding, so that a head which it
 /// never wrote does not pass for lost.
 void set_unserved(Archive& archive, Incarnation incarnation, bool unserved, const Patience& patience);

@@ -70,9 +70,9 @@ struct Traces {
   }
 };
 
-Traces list_log(Archive& archive, std::uint64_t after, const Patience& patience) {
+Traces list_log(Archive& archive, const std::string& prefix, std::uint64_t after, const Patience& patience) {
   Traces traces;
-  for (const std::string& name : archive.list_after(log_prefix, log_name(after), patience)) {
+  for (const std::string& name : archive.list_after(prefix, log_name(after), patience)) {
     if (const auto entry = number_after(log_prefix, name); name == log_name(entry))
       traces.entries.insert(entry);
     if (const auto first = number_after(volumes_prefix, name); name == volume_name(first))
@@ -81,15 +81,27 @@ Traces list_log(Archive& archive, std::uint64_t after, const Patience& patience)
   return traces;
 }
 
-Traces find_traces(Archive& archive, std::uint64_t after, const Patience& patience) {
-  Batch next = fetch(archive, after + 1, first_batch, patience);
-  Traces traces = list_log(archive, after, patience);
+/// What there is after an entry that is `absent`. A listing of a directory costs as much as the log is long,
+/// so a scan makes one only if the head leaves a doubt.
+Traces find_traces(Archive& archive, std::uint64_t absent, const Patience& patience,
+                   bool always_lists = true) {
+  Batch next = fetch(archive, absent + 1, first_batch, patience);
   const Incarnations listed = list_incarnations(archive, patience);
-  traces.head = read_head(archive, listed, listed.with_head(), 0, patience);
-  for (auto& later : next.objects) {
-    ++after;
-    if (await(later)) traces.entries.insert(after);
+  Traces traces{.head = read_head(archive, listed, listed.with_head(), 0, patience)};
+  for (std::uint64_t position = absent; auto& later : next.objects) {
+    ++position;
+    if (await(later)) traces.entries.insert(position);
   }
+  if (!always_lists && traces.head && is_latest_name(listed, *traces.head)) {
+    // A writer may be between its entry and its head, or have written both since.
+    const std::uint64_t head = traces.head->position;
+    if (head < absent ? head + 2 >= absent && traces.entries.empty()
+                      : archive.size_of(log_name(absent), patience).has_value())
+      return traces;
+  }
+  Traces all = list_log(archive, log_prefix, absent, patience);
+  traces.entries.merge(all.entries);
+  traces.volumes = std::move(all.volumes);
   return traces;
 }
 
@@ -207,7 +219,7 @@ std::uint64_t scan_log(Archive& archive, std::uint64_t position, const Patience&
     if (position == end) continue;
 
     const std::uint64_t absent = position;
-    if (!traces.next_after(absent)) traces = find_traces(archive, absent, patience);
+    if (!traces.next_after(absent)) traces = find_traces(archive, absent, patience, false);
     position = visit_copies(archive, absent, traces, patience, visit);
     if (position > absent) continue;
     const std::optional<std::uint64_t> next = traces.next_after(absent);
@@ -239,7 +251,10 @@ std::optional<std::uint64_t> find_gap(Archive& archive, std::uint64_t start, std
                                       const Patience& patience) {
   // The first entry records nothing.
   start = std::max<std::uint64_t>(start, 1);
-  const Traces listed = list_log(archive, start - 1, patience);
+  if (start >= end) return std::nullopt;
+  const std::string first = log_name(start);
+  const std::string shared(first.begin(), std::ranges::mismatch(first, log_name(end - 1)).in1);
+  const Traces listed = list_log(archive, shared, start - 1, patience);
   for (std::uint64_t position = start; position < end; ++position) {
     if (!listed.entries.contains(position) && !archive.size_of(log_name(position), patience)) return position;
   }

@@ -38,7 +38,8 @@ void copy_entry(Archive& archive, const NumberedEntry& there, bool own, const Pa
 std::uint64_t scan_log(Archive& archive, std::uint64_t position, const Patience& patience,
                        const std::function<void(const LogEntry&)>& visit,
                        const std::function<void(std::uint64_t next)>& skip = {});
-/// The first position from `start` to before `end` that has no entry. It lists them, and reads none.
+/// The first position from `start` to before `end` that has no entry. It lists the names that begin as
+/// theirs all do, and reads none.
 std::optional<std::uint64_t> find_gap(Archive& archive, std::uint64_t start, std::uint64_t end,
                                       const Patience& patience);
 

@@ -65,6 +65,12 @@ void PackAudit::advance() {
   review_losses();
   for (auto& [txn, point] : exposed_) point.has_kept_failing |= keeps_failing(txn);
   std::erase_if(exposed_, [this](const auto& entry) { return passes({entry.first, entry.second.call}); });
+  // A node's clock that is ahead must not make later terms pass over other new disks.
+  if (exposed_.empty() && ledger.cluster().emptied_seen_to < emptied_ && emptied_ <= state_.wall) {
+    ClusterRecord cluster = ledger.cluster();
+    cluster.emptied_seen_to = emptied_;
+    state_.ledger.save(cluster);
+  }
   check_draining_heirs();
   for (auto next = wanted_.begin(); next != wanted_.end();) {
     const Record& record = ledger.at(*next++);
@@ -379,24 +385,23 @@ void PackAudit::choose_samples() {
   const auto choose_restart_point = [&](const std::string& run) {
     choose(newest_fit(ledger, ledger.run(run), is_persisted));
   };
-  auto whole = ledger.records() | std::views::values | std::views::filter(&Record::archived);
-  const auto [oldest, newest] = std::ranges::minmax_element(whole, {}, &Record::order);
-  if (!whole.empty()) choose_restart_point((*newest).run);
+  auto whole = ledger.persisted() | std::views::values |
+               std::views::transform([&](TxnId txn) { return &ledger.at(txn); }) |
+               std::views::filter(&Record::archived);
+  if (!whole.empty()) choose_restart_point(whole.back()->run);
 
   auto run = ledger.runs().upper_bound(sampled_run_);
   for (std::size_t left = runs_per_round; run != ledger.runs().end() && left > 0; ++run, --left)
     choose_restart_point(sampled_run_ = run->first);
   if (run == ledger.runs().end()) sampled_run_.clear();
 
-  if (!whole.empty()) choose(&*oldest);
-  auto next = ledger.records().upper_bound(sampled_up_to_);
-  for (std::size_t left = versions_per_round; next != ledger.records().end() && left > 0; ++next) {
-    sampled_up_to_ = next->first;
-    if (!is_persisted(next->second)) continue;
-    choose(&next->second);
-    --left;
+  if (!whole.empty()) choose(whole.front());
+  auto next = ledger.persisted().upper_bound(sampled_up_to_);
+  for (std::size_t left = versions_per_round; next != ledger.persisted().end() && left > 0; ++next, --left) {
+    sampled_up_to_ = *next;
+    choose(&ledger.at(next->second));
   }
-  if (next == ledger.records().end()) sampled_up_to_ = TxnId::none;
+  if (next == ledger.persisted().end()) sampled_up_to_ = {};
 }
 
 void PackAudit::collect() {

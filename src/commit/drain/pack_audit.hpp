@@ -148,7 +148,8 @@ class PackAudit {
   std::set<std::string> checked_runs_;
 
   std::map<TxnId, Exposed> exposed_;  ///< Restart points that may have lost shards.
-  Millis emptied_{0};                 ///< The latest of the nodes', when those were chosen.
+  Millis emptied_ =
+      state_.ledger.cluster().emptied_seen_to;  ///< The latest of the nodes', when those were chosen.
   std::uint64_t exposed_upheavals_ = 0;
   std::optional<std::ptrdiff_t> retired_;  ///< How many nodes had, at that time.
   std::set<std::pair<TxnId, TxnId>>
@@ -156,9 +157,9 @@ class PackAudit {
 
   std::deque<TxnId> to_sample_;
   std::size_t failing_samples_ = 0;
-  std::string sampled_run_;            ///< Runs take turns,
-  TxnId sampled_up_to_ = TxnId::none;  ///< and so do versions.
-  Millis sampled_at_{0};               ///< When the last sample ended.
+  std::string sampled_run_;     ///< Runs take turns,
+  Ledger::Turn sampled_up_to_;  ///< and so do versions.
+  Millis sampled_at_{0};        ///< When the last sample ended.
   Millis least_rest_{0};
   std::uint64_t sample_requests_ = 0;  ///< To the archive, in this round.
   std::uint64_t upheavals_ = 0;        ///< When the losses were last reviewed.

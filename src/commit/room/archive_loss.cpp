@@ -95,15 +95,18 @@ bool has_as_much(const Record& record, const Record& other, VersionId source) {
   return borrows(record) && borrows(other) && record.borrowed->at(source) >= other.borrowed->at(source);
 }
 
-std::vector<const Record*> sound_apart_from(const Ledger& ledger, const std::string& run,
-                                            const std::vector<VersionId>& pruned) {
-  std::vector<const Record*> sound;
-  for (const auto& [version, txn] : ledger.run(run).readable) {
-    if (const Record& record = ledger.at(txn);
-        record.archived() && !record.unfit && !std::ranges::binary_search(pruned, version))
-      sound.push_back(&record);
-  }
-  return sound;
+// A view, since a run may keep very many, and the first few mostly settle a question.
+auto sound_apart_from(const Ledger& ledger, const std::string& run, const std::vector<VersionId>& pruned) {
+  const auto is_sound = [&pruned](const Record* record) {
+    return record->archived() && !record->unfit && !std::ranges::binary_search(pruned, record->version);
+  };
+  return ledger.run(run).readable | std::views::values |
+         std::views::transform([&ledger](TxnId txn) { return &ledger.at(txn); }) |
+         std::views::filter(is_sound);
+}
+
+bool has_several(auto&& records) {
+  return std::ranges::next(records.begin(), 1, records.end()) != records.end();
 }
 
 std::string explain_restart_point(const Record& record) {
@@ -136,13 +139,14 @@ const Record* fallback_of(const Ledger& ledger, const std::string& run) {
 
 VersionId first_without_spare(const Ledger& ledger, const std::string& run,
                               const std::vector<VersionId>& pruned) {
-  const std::vector<const Record*> kept = sound_apart_from(ledger, run, pruned);
+  auto kept = sound_apart_from(ledger, run, pruned);
   if (kept.empty()) return reads_nothing;
   std::set<VersionId> shared = sources_of(ledger, *kept.front());
-  if (kept.size() == 1) shared.erase(kept.front()->version);
-  for (const Record* record : kept)
+  if (!has_several(kept)) shared.erase(kept.front()->version);
+  for (const Record* record : kept) {
     std::erase_if(shared, [&](VersionId source) { return !may_have_data_of(*record, source); });
-  if (shared.empty() || pruned.empty()) return reads_nothing;
+    if (shared.empty() || pruned.empty()) return reads_nothing;
+  }
   std::set<VersionId> bases;
   for (const Record* heir = kept.front(); heir != nullptr && heir->base && heir->version > pruned.front();
        heir = ledger.find(heir->base->txn))
@@ -163,7 +167,7 @@ VersionId first_without_spare(const Ledger& ledger, const std::string& run,
 }
 
 VersionId first_to_read(const Ledger& ledger, const std::string& run, const std::vector<VersionId>& pruned) {
-  return sound_apart_from(ledger, run, pruned).size() < 2 ? 0 : first_without_spare(ledger, run, pruned);
+  return has_several(sound_apart_from(ledger, run, pruned)) ? first_without_spare(ledger, run, pruned) : 0;
 }
 
 void record_findings(CoordinatorState& state, TxnId txn, const PackFindings& findings, bool mended) {

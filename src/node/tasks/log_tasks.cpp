@@ -132,15 +132,23 @@ struct Damage {
   bool is_sure = false;  ///< Its bytes are wrong. Otherwise each read fails, while the head answers.
 };
 
-// Reads the log as a recovery would, up to the first entry that it could not get past.
+// Reads the log as a recovery would, up to the first entry that it could not get past, or until `visit` has
+// had enough.
 std::optional<Damage> find_damage(archive::Archive& archive, const commit::AuditTask& task,
-                                  const std::function<void(const archive::NumberedEntry&)>& visit,
+                                  const std::function<bool(const archive::NumberedEntry&)>& visit,
                                   const archive::Patience& patience) {
-  std::uint64_t position = 0;
+  std::uint64_t position = task.from;
+  struct Enough {};
+  const auto take = [&](const archive::LogEntry& entry) {
+    if (!visit({position, entry})) throw Enough();
+    ++position;
+  };
   const auto scanned = attempt([&] {
-    archive::scan_log(
-        archive, 0, patience, [&](const archive::LogEntry& entry) { visit({position, entry}), ++position; },
-        [&](std::uint64_t next) { position = next; });
+    try {
+      archive::scan_log(archive, position, patience, take, [&](std::uint64_t next) { position = next; });
+    } catch (const Enough&) {
+      return;
+    }
   });
   if (scanned.ok()) return std::nullopt;
   if (scanned.code() == Errc::refused) raise(scanned.failure());
@@ -301,12 +309,16 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
   OldRecords old(archive, patience);
   commit::Ancestors ancestors;
   bool is_own = false;
+  const std::uint64_t stretch_end = task.from + commit::AuditTask::stretch;
   const auto take = [&](const archive::NumberedEntry& met) {
     old.take(met.entry);
-    if (task.ancestors_of == 0 || met.entry.incarnation == 0) return;
+    // What an earlier release has left to do needs the log to its end.
+    if (task.ancestors_of == 0) return met.position + 1 < stretch_end || old.is_needed();
+    if (met.entry.incarnation == 0) return true;
     const commit::LogPayload payload = commit::parse_log_payload(met.entry.payload);
     is_own = payload.founding == task.ancestors_of;
     if (!is_own) commit::inherit(ancestors, met.position, payload);
+    return true;
   };
   // The catalog has all that it said, and readers get past an entry that is absent.
   const auto damaged = find_damage(archive, task, take, patience);
@@ -320,8 +332,14 @@ commit::TaskResult audit(archive::Archive& archive, const commit::AuditTask& tas
     archive.remove(archive::log_name(damaged->position), patience);
     if (!damaged->is_sure) remove_unreadable(archive, damaged->position, needed_from, patience);
   }
-  const auto gap =
-      unreadable ? damaged->position : archive::find_gap(archive, task.start, task.end, patience);
+  std::optional<std::uint64_t> gap = unreadable
+                                         ? damaged->position
+                                         : archive::find_gap(archive, std::max(task.start, task.from),
+                                                             std::min(task.end, stretch_end), patience);
+  // A purge takes the oldest first, so that does not wait for its turn.
+  if (!gap && needed_from < task.end && (needed_from < task.from || needed_from >= stretch_end) &&
+      !archive.size_of(archive::log_name(needed_from), patience))
+    gap = needed_from;
   if (gap) spdlog::warn("the archive's log has a gap at {}", archive::log_name(*gap));
   if (!gap) archive::keep_reserve(archive, patience);
   // A full archive has no room for them.

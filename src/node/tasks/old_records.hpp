@@ -13,6 +13,8 @@ class OldRecords {
 
   /// Takes in the log's next entry. These throw as the archive does.
   void take(const archive::LogEntry& entry);
+  /// Whether it has met a record that has no copy.
+  bool is_needed() const { return !lacking_.empty(); }
   /// Call it once the whole log is taken in. `end` is no later than the position after its last entry.
   void write_copies(Incarnation incarnation, std::uint64_t end);
 

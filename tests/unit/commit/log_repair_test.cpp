@@ -104,6 +104,41 @@ TEST_F(PurgedLog, ACopyCountsOnlyOnceItIsWholeAndIsMadeOnce) {
   EXPECT_EQ(newest(true), 200U);
 }
 
+TEST_F(PurgedLog, AuditsGoThroughALongLogInStretches) {
+  std::set<std::uint64_t> audited;
+  end = 2 * AuditTask::stretch + 1;
+  rig.log = [&](const Task& task) -> TaskResult {
+    const auto* audit = std::get_if<AuditTask>(&task);
+    if (audit == nullptr) return publish(std::get<PublishTask>(task));
+    return audited.insert(audit->from), TaskResult{};
+  };
+  serve(250s);
+  EXPECT_THAT(audited, testing::ElementsAre(0, AuditTask::stretch, 2 * AuditTask::stretch));
+}
+
+TEST_F(PurgedLog, ANewDiskHasRestartPointsReadBackInOneTermOnly) {
+  int reads = 0;
+  rig.packs_are_whole = true;
+  rig.watch = [&](NodeId, const Relay::Effects& effects) {
+    for (const auto& [id, task] : effects.started) {
+      if (const auto* check = std::get_if<CheckTask>(&task); check != nullptr && check->reads_exposed)
+        ++reads;
+    }
+  };
+  const auto reads_in_a_term = [&] {
+    rig.fail_over();
+    rig.coordinator->set_wall_clock(1h);
+    rig.pass(5s);
+    return std::exchange(reads, 0);
+  };
+  add({persisted(1)});
+  for (const Millis emptied : {1min, 2min}) {
+    rig.facts[2].emptied = emptied;
+    EXPECT_GT(reads_in_a_term(), 0);
+    EXPECT_EQ(reads_in_a_term(), 0);
+  }
+}
+
 TEST_F(PurgedLog, AnUpgradedCatalogAsksForItsAncestorsOnceAndLogsThem) {
   const Ancestors found{{5, 1}};
   int asked = 0;

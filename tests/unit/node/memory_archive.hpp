@@ -43,6 +43,7 @@ class MemoryArchive : public archive::Archive {
     for (const auto& [name, bytes] : objects_) {
       if (name.starts_with(prefix)) names.push_back(name);
     }
+    if (prefix.starts_with("log/")) listed_of_log += names.size();
     return names;
   }
   std::vector<std::string> list_folders(const std::string&, const archive::Patience&) override { return {}; }
@@ -59,6 +60,7 @@ class MemoryArchive : public archive::Archive {
 
   std::set<std::string> unreadable;
   std::string unsynced;
+  std::size_t listed_of_log = 0;  ///< Names.
   std::map<std::string, int> puts;
   std::function<void()> before_create;  ///< Is called once.
   std::string paused_put;
