@@ -1,6 +1,6 @@
 // The bodies that a node has received and not yet stored. A writer can take a shard elsewhere until its turn,
 // but not after it. So a node that asked for more than it can soon store would hold up every one of those
-// stripes. A short line costs a disk some of its rate, so it is kept only while writers go around this node.
+// stripes. A short line costs a disk some of its rate, so it is shortest while writers go around this node.
 // See journal/detours.md.
 #pragma once
 
@@ -30,6 +30,7 @@ class Backlog {
   struct Body {
     std::size_t bytes;
     Instant came;
+    bool telling;  ///< It came to a line near the limit, and so shows what that does.
   };
   /// The bodies that lead to one change.
   struct Round {
@@ -37,19 +38,20 @@ class Backlog {
     std::size_t bodies = 0;
     Seconds shortest = Seconds::max();
     Seconds waited{0};
-    bool reached = false;
   };
 
   Seconds allowed() const;
+  double limit() const { return bytes_per_s_ * allowed().count(); }
+  void set_rate(double bytes_per_s, Instant now);
   void end_round(Instant now);
 
   std::map<Ticket, Body> bodies_;
   Ticket last_ticket_ = 0;
   std::size_t bytes_ = 0;
-  std::size_t limit_ = tuning::first_backlog_bytes;
-  Seconds fixed_{0};                   ///< What storing takes with no line.
-  std::optional<double> rate_before_;  ///< When the limit began to shrink.
-
+  double bytes_per_s_ = tuning::first_backlog_bytes_per_s;
+  std::optional<Seconds> least_wait_;  ///< Of any body so far.
+  Seconds passing_cost_{0};            ///< A wait that a shorter line has lately failed to shorten.
+  std::optional<double> rate_before_;  ///< When the line began to shrink.
   Round round_;
   double gone_around_ = 0;  ///< The part of the latest offers that others have stored.
 };

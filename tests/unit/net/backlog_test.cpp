@@ -72,9 +72,17 @@ TEST(Backlog, ADiskWhoseSyncsTakeLongStillGetsLargeBatches) {
   }
 }
 
-TEST(Backlog, OnlyANodeThatWritersGoAroundHoldsBack) {
+TEST(Backlog, ItCostsAnyOtherNodeLittleOfItsRate) {
+  BusyNode node;
+  node.backlog = {};
+  const BusyNode::Seen seen = node.run(20s, 100 * KiB, 10ms);
+  EXPECT_GT(seen.part_of_rate, 0.93);
+  EXPECT_LT(seen.longest_wait.count(), 800);
+}
+
+TEST(Backlog, ANodeThatWritersGoAroundHoldsBackSooner) {
   Backlog backlog;
-  for (int body = 0; body < 100; ++body) backlog.add(MiB, {});
+  for (int body = 0; body < 6; ++body) backlog.add(MiB, {});
   for (const auto& [in_vain, full] : {std::pair(1, false), {3, true}, {1, false}}) {
     for (int offer = 0; offer < 100; ++offer) {
       backlog.note(Backlog::Fate::came);

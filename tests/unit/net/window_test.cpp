@@ -80,10 +80,9 @@ TEST_F(Windows, TurnsComeOnlyWhileLessThanTheWindowIsOnItsWay) {
 
 TEST_F(Windows, NoTurnIsGrantedWhileTheBacklogIsFull) {
   const Instant began = Clock::now();
-  for (int offer = 0; offer < 100; ++offer) window->note(Backlog::Fate::passed);
   std::vector<std::shared_ptr<void>> storing;
   while (storing.size() < tuning::least_backlog_bodies)
-    storing.push_back(window->storing(tuning::first_backlog_bytes));
+    storing.push_back(window->storing(tuning::first_backlog_bytes_per_s));
   ask_for(1, 400);
   EXPECT_TRUE(granted.empty() || Clock::now() - began > tuning::memory_standstill / 2);
   storing.pop_back();
