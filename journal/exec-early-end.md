@@ -32,7 +32,7 @@ Two wrong guesses stopped correct programs in the tests. One counted the files o
 ## What was run
 
 `test_exec_early_end.py` draws programs of two or three parts on one or two ranks. They vary in names, renames, barriers, how they compute, and which early `--end` they get.
-FIGURES
+Of 60, all were stopped with the advice to name the last step, and with no half as the restart point. Before, 12 were. With the last part as `--end`, 20 of 20 saved whole checkpoints.
 The 300 programs of [the earlier comparison](exec-real-programs.md) were not kept, so its 19 halves were not replayed. These are drawn from their description.
 
 ## What is left

@@ -23,8 +23,8 @@ class Trial:
         self.dice = random.Random(seed)
         self.parity = self.dice.choice([2, 2, 3])
         self.nodes = list(range(self.dice.choice([9, 12, 17, 20] if seed else [12])))
-        self.cluster: Cluster = start("--nodes", len(self.nodes), "--parity", self.parity, "--capacity", "2GiB",
-                                      "--replace-after", self.dice.choice(["2s", "1h"]))
+        self.cluster: Cluster = start("--nodes", len(self.nodes), "--parity", self.parity,
+                                      "--capacity", "2GiB", "--replace-after", self.dice.choice(["2s", "1h"]))
         self.saved: dict[int, Any] = {}
 
     def some(self, count: int) -> list[int]:

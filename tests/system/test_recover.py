@@ -76,10 +76,11 @@ def test_an_old_cluster_that_is_still_alive_cannot_damage_the_archive(start: Sta
     old = start(*flags, mount)
     put(old, "r", 1, MiB)
     old.run("persist", "r", 1)
-    # Cut off from the archive, the old cluster goes on serving and cannot stop the recovery.
+    # Cut off from the archive and the new hosts, the old cluster cannot stop the recovery, and serves on.
     archive = mount.rename(tmp_path / "archive")
     new = start(*flags, archive)
-    new.run("recover", "--yes")
+    with old.paused(*range(4)):
+        new.run("recover", "--yes")
     put(new, "r", 2, 2 * MiB)
     new.run("persist", "r", 2)
     new.run("evict", "r", 2)

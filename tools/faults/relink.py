@@ -32,7 +32,8 @@ def relink(edits: list[Edit], program: str, folder: Path) -> Path:
                            check=True)
     assert not copies, f"the build does not compile {list(copies)}"
 
-    (folder / "lib").symlink_to(build / "lib")
+    for name in "lib", "compile_commands.json":
+        (folder / name).symlink_to(build / name)
     (folder / "bin").mkdir()
     for other in BIN.iterdir():
         if other.name != program:
