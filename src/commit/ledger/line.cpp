@@ -43,10 +43,12 @@ const Record* RunLine::newest_fit(const std::function<bool(const Record&)>& want
   return newest([&](const Record& record) { return !record.unfit && (!wanted || wanted(record)); });
 }
 
-const Record* RunLine::newest(const std::function<bool(const Record&)>& wanted) const {
+const Record* RunLine::newest(const std::function<bool(const Record&)>& wanted, VersionId highest) const {
   for (std::size_t place = 0; place < stretches_.size() || walk(); ++place) {
     const auto [first, last] = stretches_[place];
-    const std::ranges::subrange stretch(run_.readable.lower_bound(first), run_.readable.upper_bound(last));
+    if (first > highest) continue;
+    const std::ranges::subrange stretch(run_.readable.lower_bound(first),
+                                        run_.readable.upper_bound(std::min(last, highest)));
     for (const auto& [version, txn] : std::views::reverse(stretch)) {
       if (const Record& record = ledger_.at(txn); wanted(record)) return &record;
     }

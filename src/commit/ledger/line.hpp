@@ -19,8 +19,9 @@ class RunLine {
 
   /// For the ID of a version that has committed.
   bool contains(VersionId version) const;
-  /// Its newest readable version that is `wanted`, or null.
-  const Record* newest(const std::function<bool(const Record&)>& wanted) const;
+  /// Its newest readable version that is `wanted`, or null. It looks at none above `highest`.
+  const Record* newest(const std::function<bool(const Record&)>& wanted,
+                       VersionId highest = UINT64_MAX) const;
   /// The same among fit ones.
   const Record* newest_fit(const std::function<bool(const Record&)>& wanted = {}) const;
   /// The record as a client is to see it: with its parent, and whether it is abandoned.
