@@ -5,11 +5,13 @@
 #include "archive/reserve.hpp"
 #include "base/crc32c.hpp"
 #include "catalog/head.hpp"
+#include "node/identity/neighbours.hpp"
 
 namespace cairn::node {
 namespace {
 
 constexpr Millis lookup_patience = 3s;
+constexpr Millis tally_life = 10s;
 
 enum class Vote : std::uint8_t {
   no,
@@ -28,6 +30,14 @@ struct SeesProbe {
 struct HasUrl {
   static constexpr std::uint16_t type = 142;
   using Reply = Vote;
+
+  std::string url;
+};
+
+/// Has the coordinator's node, which is connected to all, ask them HasUrl.
+struct MostHaveUrl {
+  static constexpr std::uint16_t type = 148;
+  using Reply = bool;
 
   std::string url;
 };
@@ -90,6 +100,14 @@ OwnArchive::OwnArchive(Resources& node, net::Router& router) : node_(node) {
     if (other.url == node_.config.archive.url) return Vote::yes;
     return stranger_ ? Vote::stranger : Vote::no;
   });
+  net::serve_on<MostHaveUrl>(tallies_, router, [this](const MostHaveUrl& other) {
+    if (other.url != node_.config.archive.url) return false;
+    if (Clock::now() >= tally_ends_) {
+      most_have_url_ = poll(node_.links(), HasUrl{other.url}, 500ms).passes();
+      tally_ends_ = after(tally_life);
+    }
+    return most_have_url_;
+  });
   net::serve_on<SeesProbe>(lookups_, router, [this](const SeesProbe& probe) {
     auto size =
         attempt([&] { return node_.archive->size_of(probe_name(probe), {lookup_patience, node_.stop()}); });
@@ -127,6 +145,13 @@ void OwnArchive::confirm(const archive::Patience& patience) {
 
 void OwnArchive::confirm_url(const archive::Patience& patience) {
   if (url_confirmed_) return;
+  // All nodes come here at the first drain, and would connect with each other.
+  if (const auto map = node_.links().map(); map->nodes.size() > most_all_neighbours) {
+    auto most = await(node_.links().start(map->coordinator, client::Lane::small,
+                                          MostHaveUrl{node_.config.archive.url},
+                                          {.timeout = 20s, .silence = 2s, .patient = true}));
+    if (most.ok() && most.value()) return void(url_confirmed_ = true);
+  }
   const Tally same = poll(node_.links(), HasUrl{node_.config.archive.url}, 500ms);
   if (!same.passes() && !(names_cluster(patience) && same.outlasts_strangers())) confirm_shared(patience);
   url_confirmed_ = true;

@@ -25,7 +25,10 @@ class OwnArchive {
   /// For a recovery, which would forget the rest. Throws Refused if a node's archive has an entry of the log
   /// that this one lacks, or has another url and cannot be read. Then the same as confirm_url.
   void confirm_latest(const archive::Patience& patience);
-  void stop() { lookups_.stop(); }
+  void stop() {
+    lookups_.stop();
+    tallies_.stop();
+  }
 
  private:
   LogOwner owner(const archive::Patience& patience);
@@ -34,7 +37,11 @@ class OwnArchive {
   std::atomic<std::uint64_t> seen_founding_ = 0;
   std::atomic<bool> url_confirmed_ = false;
   std::atomic<bool> stranger_ = false;  ///< At the last look, its archive had no entry of this cluster.
+  // Only `tallies_` touches these two.
+  bool most_have_url_ = false;
+  Instant tally_ends_;
   Pool lookups_{4};
+  Pool tallies_{1};
 };
 
 }  // namespace cairn::node
