@@ -74,3 +74,19 @@ The readers' changes stay. The turns may not explain all of the first table's di
 
 - That a bound for each device would be enough. An exact one, the `flock`, halved the median and left the p99 at 13 ms.
 - That slices of 10 or 20 ms for the ranks' threads would let the readers pass. The p99 was 11 to 15 ms, and 12 to 17 without.
+
+## On capped links
+
+[The study](study-data-path.md) found that a cell passes each node's full incoming queue several times, and timed each remedy by itself. These are now built:
+
+| Change | In the study, p99 from 138 ms to |
+|---|---|
+| A reader fetches a frame that spans two shards itself, in one pass in place of three | 103 |
+| A node allows 8 ms of queue, but only for 2 s after a small read. Its window still holds 25 ms of the rate | 87 |
+| Index pages are fetched ahead: eight for each read so far, up to 64 | 84, with all of them and all connections at `open` |
+| The marks are a setting, and `MARKS=on` gives `bench/job.sh` queues that heed them | 28 |
+
+A node also accepts the default marks, so a client with an older file keeps its express thread. Connections are still opened from the third read on, four at a time: at `open`, each `cairn get` would shake hands with every node.
+
+**The goals of 50 ms, and 15 with the marks, are not shown.** With `LINK=25000000 BYTES=2GB VERSIONS=3 READ_RATE=20`, 035c2f6b had a median of 23 to 25 ms and a p99 of 206 to 225 on an idle machine.
+One run of 38be40db with the marks had 3.6 and 202, at a load over 200. That tail was not traced. Writers by then chose wide frames, which no node cuts, so a cell may have fetched a whole one.

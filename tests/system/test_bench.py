@@ -93,6 +93,15 @@ def test_ranks_that_share_one_core_save_and_restart(shared: Cluster) -> None:
     assert figures["restart_cpu_s"] > 0
 
 
+@pytest.mark.parametrize("beside_nodes", [False, True])
+def test_all_ranks_read_the_common_blocks_from_either_tier(cluster: Cluster, beside_nodes: bool) -> None:
+    config = Path(cluster.env["CAIRN_CONFIG"])
+    config.write_text(f"local_home = {json.dumps(beside_nodes)}\n{config.read_text()}")
+    figures = cluster.json("bench", "--ranks", 1, "--restart-ranks", 8, "--bytes", "8MiB", "--versions", 1,
+                           "--block-size", "1MiB", "--common", "4MiB", "--no-readers")
+    assert (figures["wrong_bytes"], figures["checked_bytes"]) == (0, 2 * (8 + 8 * 4) * MiB)
+
+
 def test_a_field_compresses_unless_told_not_to(shared: Cluster) -> None:
     flags = ("--ranks", 2, "--versions", 1, "--data", "field", "--block-size", "32KiB", *SMALL)
     figures = shared.json("bench", *flags, "--async", "--borrow", "--client-memory", "8MiB")

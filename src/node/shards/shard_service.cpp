@@ -59,6 +59,7 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
   });
 
   router.on_call<ReadShard>([this](const ReadShard& request, net::Call<ReadShard> call) {
+    if (request.priority == Priority::small_read) node_.links().inflow()->note_small_read();
     const std::uint64_t place = format::hash_of(request.id.segment) + (std::uint64_t{request.offset} << 8) +
                                 request.id.index + mix(request.length);
     if (request.most_copies > 0 && node_.store.holds(request.id) && hot_.note(place, request.most_copies))
