@@ -1,5 +1,9 @@
 """Shards that went to spares are read, verified, drained and repaired, and no placement aborts a version."""
 
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
 import pytest
 from faults.cluster import Cluster
 from support import (MiB, Start, begin_and_put, commit, digests, drain_held, job_of, members, shard_files,
@@ -63,4 +67,27 @@ def test_a_version_fits_though_a_node_is_away_for_its_first_part(start: Start) -
         wait_state(cluster, "r", 1, "committed")
         cluster.up()
         cluster.wait_healthy()
+    assert digests(cluster, "r", 1) == parts
+
+
+def test_a_version_fits_though_a_node_pauses(start: Start) -> None:
+    """It is the coordinator, so nobody tells the writer. Stripes without it would fill the other three."""
+    cluster = start("--nodes", 4, "--capacity", "64MiB", "--replace-after", "1h")
+    cluster.wait_healthy()
+    leader = cluster.coordinator()
+
+    def pause() -> None:
+        with cluster.paused(leader):
+            began.set()
+            time.sleep(1.5)
+
+    began = threading.Event()
+    with drain_held(cluster), job_of(cluster, "r", 1) as job, ThreadPoolExecutor() as pool:
+        parts = begin_and_put(job, 1, 100)
+        resumed = pool.submit(pause)
+        began.wait()
+        for number in range(18):
+            parts.update(*succeed(job.step("put", version=1, sizes={str(number): MiB})))
+        succeed(commit(job, 1))
+        resumed.result()
     assert digests(cluster, "r", 1) == parts

@@ -210,6 +210,15 @@ TEST(Flights, SparesStandInForNodesThatHangDieOrAreFull) {
   }
 }
 
+TEST(Flights, ThreeOfTwelveNodesThatHangCostNoSecondPlacement) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    Checkpoint checkpoint(seed, 12, 1);
+    for (const NodeId node : {0, 1, 2}) checkpoint.nodes[node].state = Condition::hung;
+    checkpoint.run(12);
+    EXPECT_EQ(checkpoint.placed_anew, 0) << seed;
+  }
+}
+
 TEST(Flights, InATightBufferOnlyAFailureMakesADetour) {
   for (const Condition state : {Condition::well, Condition::dead}) {
     Checkpoint checkpoint(1, 16, 2);
