@@ -40,6 +40,9 @@ class SegmentWriter {
   std::uint64_t raw_bytes() const { return raw_bytes_; }
   void count_raw(std::uint32_t bytes) { raw_bytes_ += bytes; }
 
+  /// What it needs a grant for. Shards that were sent twice go into the nodes' slack, as they must not make a
+  /// version too large for the buffer.
+  std::uint64_t room() const;
   /// These two are final only after `finish`.
   commit::Totals totals() const;
   std::map<format::SegmentId, format::Placement> moved() const { return sender_->moves().placements; }

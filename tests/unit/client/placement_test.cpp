@@ -60,9 +60,10 @@ TEST(Placement, AMarginOfTwoKeepsItsSparesInATightBuffer) {
     EXPECT_EQ(commit::spares_among(count, {3}, true), spares) << count;
 }
 
-TEST(Placement, SlowNodesAndABusyCoordinatorAreTheSpares) {
+TEST(Placement, SlowNodesSuspectsAndABusyCoordinatorAreTheSpares) {
   Nodes nodes(16);
-  nodes.map.busy_coordinator = nodes.map.nodes[1].slow.link = nodes.map.nodes[2].slow.disk = true;
+  nodes.suspects.insert(2);
+  nodes.map.busy_coordinator = nodes.map.nodes[1].slow.link = true;
   const std::set<NodeId> holders = nodes.holders(0);
   EXPECT_EQ(holders.size(), 13U);
   EXPECT_EQ(*holders.begin(), 3U);
