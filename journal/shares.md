@@ -1,5 +1,7 @@
 # Shares by speed
 
+The reliefs here have given way to [detours](detours.md).
+
 ## The problem
 
 On 64 real nodes, [a third of the stall](many-ranks.md#on-real-machines) was a tail in which a few nodes of half the others' speed worked alone. Each had an equal share.

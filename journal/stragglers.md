@@ -1,5 +1,7 @@
 # Stragglers
 
+The hurry of large jobs has given way to [detours](detours.md).
+
 On [64 real nodes](many-ranks.md#on-real-machines-again), a restart moved nearly all in 3 s and then waited 7 s for one node that was short of CPU. Each checkpoint ended with up to 2 s of another such node.
 They were too fast to be [called slow](slow-nodes.md), and changed too often for [shares](shares.md).
 
