@@ -28,6 +28,8 @@ constexpr int whole_lasts_looks = 20;
 constexpr std::uint64_t sampled_stretch_segments = 4096;
 constexpr std::size_t packs_per_sampled = 16;
 constexpr std::size_t most_sampled = 8;
+// Any node may have a staged copy. With more, each part of a read-back would connect to too many.
+constexpr std::size_t most_asked_for_copies = 64;
 // After an upload that has not cured a pack's failure.
 constexpr Millis renewal_rest = 5min;
 
@@ -324,12 +326,12 @@ class PackChecker::Work {
   // left.
   Packs not_wholly_evicted(const Packs& needed) {
     const auto map = node().links().map();
-    if (!map->down_nodes().empty()) return needed;
+    const std::vector<NodeId> all = present_nodes(*node().links().book().read());
+    if (!map->down_nodes().empty() || all.size() > most_asked_for_copies) return needed;
     const auto may_be_held = [](const client::Survey::Finding& finding) {
       return finding.held != 0 || finding.doubtful != 0 || finding.copy || !finding.unanswered.empty();
     };
     const Packs shardless = unbuffered(needed, map, may_be_held);
-    const std::vector<NodeId> all = present_nodes(*node().links().book().read());
     Packs left = needed;
     for (const auto& [id, gone] : unbuffered(shardless, map, may_be_held, all)) {
       const std::set<format::SegmentRef> evicted(gone.begin(), gone.end());
