@@ -28,14 +28,20 @@ A model of a link in the unit tests draws 300 rates, crowdings and latencies, an
 
 ## Figures
 
-`bench/job.sh` with the Rayleigh-Taylor mesh on an idle machine of 32 cores, one run each. A cell has the three versions' stalls in seconds, and the ratio.
+`bench/job.sh` with the Rayleigh-Taylor mesh on an idle machine of 32 cores, three runs in turn. A cell has the range of the first stalls in seconds, that of the later ones, and the ratio.
 
 | The limit | `auto` | `fast` | `best` |
 |---|---|---|---|
-| Links (`LINK=25000000`) | 5.73, 5.95, 5.91; 2.19 | | 5.60, 5.90, 5.93; 2.22 |
-| Cores, with disks in memory | 0.71, 0.65, 0.65; 1.51 | 0.69, 0.67, 0.68; 1.48 | 1.27, 1.51, 1.44 |
-| One disk | 1.03, 1.11, 1.14; 1.82 | 1.11, 1.20, 3.41 | 1.42, 1.37, 1.46 |
-| Six cores for all, and 1 GB | **0.84**, 0.67, 0.57; 1.53 | 0.63, 0.59, 0.58 | |
+| Links (`LINK=25000000 BYTES=2GB`) | 3.13 to 3.15; 3.15 to 3.21; 2.17 | | 3.02 to 3.11; 3.16 to 3.43; 2.22 |
+| Cores, with disks in memory | **0.73 to 1.06**; 0.68 to 1.30; 1.53 | 0.66 to 0.88; 0.68 to 1.03; 1.48 | 1.27; 1.44 to 1.51, in one earlier run |
+| Six cores for all, and 1 GB | **0.86 to 1.06; 0.66 to 0.86**; 1.52 | 0.65 to 0.92; 0.55 to 0.77 | |
+| One disk, in one earlier run | 1.03; 1.11 to 1.14; 1.82 | 1.11; 1.20 to 3.41 | 1.42; 1.37 to 1.46 |
+
+Where links are the limit, `auto` is within 4% of `best` from the first version on. The aim of 2.9 s is missed by both: stripes now leave spares, which sends 3% more bytes.
+
+**Where cores are the limit, the aim of 5% is missed.** Run by run, the first stall is 11 to 20% over `fast` on 32 cores, and 15 to 35% on six. On six the later ones are a median of 14% over. On 32 they were level in two runs, and 52 and 81% over in the third, which was not traced.
+The likely cause is that the rule takes the longer of two times, which holds only if they overlap. On shared cores they add up, and a writer that tries the best codec slows the nodes that it then measures.
+The next thing to try is to demand, of a thread that gets under a whole core, that a level costs less than the time that it *saves*.
 
 Where the archive is the limit, the stalls from the fifth version on were 6.5 to 6.7 s at 0830dd1e. They are now 4.39 to 4.63 in two runs, with means of 4.50 and 4.49, and 4.46 to 4.56 with `best`, whose mean is 4.51. The drain used 0.996 and 0.999 of the rate.
 That is [the loop](full-archive.md) with `LINK=400000000 ARCHIVE=40000000 BYTES=400000000 CAPACITY=110000000 RANKS=6 VERSIONS=14` and `--data MESH`.

@@ -34,3 +34,22 @@ An `optional` version is not started as a held upload, and not while its run has
 ## Figures
 
 `bench/skipping.py`, on 32 cores under a load of 80: 30 versions of 256 MiB, a period of a third of a drain of 4.2 s, and room for 3.2. No save waited for room, 11 versions were persisted, and the archive was at most 1.99 drains behind.
+
+## What a tester (a model) tried
+
+On running clusters, with checks written from the manual. Nothing was skipped or lost against the rule.
+
+| Tried | Count |
+|---|---|
+| Random histories of saves, heirs, rewinds, pins, marks, `persist`, `--first`, changes of the rule and killed coordinators, with a slow archive. A third had a tight buffer, and about half `--keep-last`. Each ended with the loss of all disks, a recovery, and a read of every kept byte | 36, with 870 versions, 273 skips and 33 failovers |
+| Pins and `persist` that race with commits and new disks. Each that succeeded had to be readable from the archive alone | 112 orders for 240 versions, of which 154 were skipped |
+| A version that is aside, through four new disks in turn, a restart of all nodes, a `rewind`, and the purge of the newest | One each |
+| `--keep-last 2` beside one that is aside; `--first` and then the loss of all disks; `--keep-within` with a pin and an undrained heir | One each |
+| New seeds of the simulator, from 500,731,000 | 400 |
+
+- **Found:** once the next version [started by the bytes sent](full-archive.md#the-change-of-versions), an archive that took uploads and rejected them had up to four begin. None could then be skipped, and the job waited.
+  One that may be skipped now begins only when three quarters of the shares before it are confirmed. That leaves the archive idle for two round trips a version.
+- Before that fix, with an archive 100 ms away and room for 3.2 versions, 24 stalls at a third of a drain's period took 1.2 to 1.7 s. With no distance they took 1.3.
+- If the log's head is put back ten saves and the six entries after it are deleted too, a reader of the archive now exits 1 and names a gap. The scan that listed the log found the newest version. Neither answers wrongly.
+
+Not tried: `cairn exec` or `cairn job` under a rule, a partial loss of disks, and a log of over 10,000 entries.

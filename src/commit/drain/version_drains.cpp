@@ -102,7 +102,8 @@ void VersionDrains::advance(bool repairing, bool archive_answers) {
       meter_.settle(version.bytes);
     } else if (!unread.contains(record->txn) && !giving_way_.contains(record->txn)) {
       const bool held = drain.phase == Phase::held;
-      if (version.is_small() || uploads.fails() || !uploads.all_started()) busy.insert(record->run);
+      // Bytes that have been sent may yet be rejected.
+      if (version.is_small() || uploads.fails() || !uploads.mostly_done()) busy.insert(record->run);
       if (!held && !uploads.fails()) uploading.push_back(record);
       lanes.occupy(version, {held, uploads.fails(), uploads.keeps_failing(), uploads.all_started(),
                              uploads.mostly_done()});
