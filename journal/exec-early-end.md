@@ -35,6 +35,9 @@ Two wrong guesses stopped correct programs in the tests. One counted the files o
 Of 60, all were stopped with the advice to name the last step, and with no half as the restart point. Before, 12 were. With the last part as `--end`, 20 of 20 saved whole checkpoints.
 The 300 programs of [the earlier comparison](exec-real-programs.md) were not kept, so its 19 halves were not replayed. These are drawn from their description.
 
+A tester (a model) ran 25 jobs of LAMMPS, of which three left halves fit. They wrote two files in each turn of a loop that never paused, with several barriers between.
+More files now count after any number of barriers if the first has a new kind of name. With names of one kind they look like refinement, and the job only exits 4 at its end.
+
 ## What is left
 
 Each of these versions is the folder as a kill at its commit would have left it.

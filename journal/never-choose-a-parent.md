@@ -113,7 +113,8 @@ Each wrapper that was not recognised hid a restore: `xargs`, `cd x && cairn rest
 So a restore names all processes above it, and is a source of each until that one saves or begins anew. A save by the restoring job itself drops it, so a shell that has run such scripts is not asked about them.
 Only restores count: a nested `get` cannot bless a save, and an older one in mid-run was never a source.
 
-The mirror case was a nested *save* under its own ID, which passed as a new job after its script had restored an older step. Such an ID now proves nothing if another version has been restored in the same session since the restart point committed.
+The mirror case was a nested *save* under its own ID, which passed as a new job after its script had restored an older step. Such an ID now proves nothing if another version has been restored, under an ancestor of the same user, since the restart point committed.
+That first ended at the session, and a tester (a model) passed it with `setsid`. With all ancestors, any user of the host could hold up such saves.
 
 | Option for saves | Why not |
 |---|---|
@@ -122,5 +123,6 @@ The mirror case was a nested *save* under its own ID, which passed as a new job 
 | Drop the test for `sh -c` | Every second `os.system("cairn save ...")` would be refused under dash |
 
 So the three tests for a wrapper stay, but decide only whether a save is refused. None can hide a restore.
+What still does, as that tester showed, is a cut in the ancestry: a PID namespace, or `(restore &)`. Such a restore is what a colleague's plot in another container gives, or one in the background. To count it for the whole host would let those stop a solver.
 
 **A note borrows the run.** The record keeps the job that had it as `lender`, unfenced, and whoever else takes the run fences both. That answers the objection above. A program that holds the run, or has a version open, is fenced as before.

@@ -73,7 +73,9 @@ A node gives its cluster's name before the client has proved anything, and TLS h
 Any one node is enough, serving or not, since its disks may hold what was acknowledged. The successor's own nodes are left out by address, and under another spelling by the random ID of their process.
 
 What is left has no sign. The holder changes no byte of the archive, and no answer comes from its addresses, which is just what a cluster that has burnt down gives. To refuse there would end all recovery on new hosts.
-A paused node's kernel still accepts the connection, but so does any program that has since taken the port. The counter's list is as old as its last write, so a holder that has moved all its nodes during the outage is not found, nor one that has never written a counter.
+A paused holder does leave a sign, as a tester (a model) showed: all its ports accept the connection and stay silent. It is replaced all the same, on the owner's word that it accepts the loss.
+That is a choice, and no proof. To refuse would let a hung host, or a suspended job that its user cannot end, hold the archive for good, and would need a further flag.
+The counter's list is as old as its last write, so a holder that has moved all its nodes during the outage is not found, nor one that has never written a counter.
 
 ## Figures
 

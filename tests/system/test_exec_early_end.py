@@ -80,6 +80,13 @@ def test_the_last_part_saves_whole_checkpoints(site: Site, seed: int) -> None:
     assert [set(site.files(version)) for version in site.fit()] == program.checkpoints
 
 
+@needs_no_stall
+def test_a_rest_of_a_new_kind_needs_no_pause_to_show(site: Site) -> None:
+    words = "all:chk.1.head barrier barrier barrier all:chk.1.cells barrier all:chk.2.head barrier".split()
+    output = run_under(site, Program(1, words, [], "", []), "--end", "chk.*.head")
+    assert '"chk.1.cells" comes' in output and site.fit() == [], output
+
+
 @pytest.mark.parametrize("steps", ["1 2 sleep 3 sleep 4", "1 2 sleep 3 4 5", "1 sleep 2 3 sleep 4 5"])
 def test_whole_checkpoints_may_follow_each_other_at_once(site: Site, steps: str) -> None:
     words = re.sub(r"\d", r"all:chk.\g<0> barrier", steps).split()

@@ -82,11 +82,11 @@ def test_a_script_that_saves_leaves_its_caller_no_source(shared: Cluster, run: s
     script(shared, tmp_path, f"dash -c '{turn}; exit'; dash -c '{turn}; exit'; {turn}")
 
 
-@pytest.mark.parametrize("restores", ["{}", NESTED[0]])
+@pytest.mark.parametrize(("restores", "saves"), [("{}", NESTED[0]), (NESTED[3], NESTED[3])])
 def test_an_own_id_hides_no_restore_beside_it(shared: Cluster, run: str, tmp_path: Path,
-                                              restores: str) -> None:
+                                              restores: str, saves: str) -> None:
     folder = write(tmp_path / "state", {"x": b"x"})
-    first, second, third, fourth = (NESTED[0].format(f"cairn save {run} {id} {folder}") for id in range(1, 5))
+    first, second, third, fourth = (saves.format(f"cairn save {run} {id} {folder}") for id in range(1, 5))
     old = restores.format(f"cairn restore {run} 1 {folder}")
     assert "started beside it" in script(shared, tmp_path, f"{first}; {second}; {old}; {third}", REFUSED).err
     script(shared, tmp_path, f"cairn save {run} 3 {folder} --history trust; {fourth}")

@@ -1,5 +1,6 @@
 #include "client/launch/starter.hpp"
 
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <iterator>
@@ -65,10 +66,16 @@ bool runs_only(std::string_view arguments, pid_t program) {
   return arguments.starts_with(start) && arguments.find_first_of(";&|(`\n") == std::string_view::npos;
 }
 
+/// The first process is above all others, and so ties none together.
+bool is_users(pid_t id) {
+  struct stat about{};
+  return id != 1 && ::stat(fmt::format("/proc/{}", id).c_str(), &about) == 0 && about.st_uid == geteuid();
+}
+
 Starter with_lineage(Stat process, std::string former_self) {
   Starter found{name_of(process), std::move(former_self)};
   while (found.lineage.size() < commit::most_ancestors) {
-    found.in_session += found.in_session == found.lineage.size() && process.session == getsid(0) ? 1 : 0;
+    if (found.of_user == found.lineage.size() && is_users(process.id)) ++found.of_user;
     found.lineage.push_back(name_of(process));
     auto parent = attempt([&] { return stat_of(process.parent); });
     if (!parent.ok()) break;

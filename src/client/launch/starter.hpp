@@ -1,6 +1,5 @@
-// A command that no token or scheduler ties to others belongs to the process that started it, and what
-// it restores counts for all ancestors. So a wrapper that is not recognised costs a refusal, and hides
-// nothing.
+// A command that no token or scheduler ties to others belongs to the process that started it, and what it
+// restores counts for all ancestors that it can see. So a wrapper that is not recognised hides no restore.
 #pragma once
 
 #include <string>
@@ -17,7 +16,7 @@ struct Starter {
   std::string former_self;
   /// That starter and all above it, the nearest first,
   std::vector<std::string> lineage;
-  std::size_t in_session = 0;  ///< of which so many are in this command's session.
+  std::size_t of_user = 0;  ///< of which the first so many are this user's.
 };
 
 /// It is found at the first call, which should come before the command starts any child.
