@@ -173,7 +173,7 @@ int main(int argc, char** argv) {
       ->check(CLI::ExistingDirectory);
   add_size("--bytes", settings.bytes, "How much to write");
   add_size("--record", settings.record_bytes, "One record, with its header")
-      ->check(CLI::Range(format::shard_header_bytes, limits::segment_bytes));
+      ->check(CLI::Range(format::shard_header_bytes, limits::longest_segment_bytes));
   app.add_option("--txns", settings.txns, "Transactions written at once")->check(CLI::PositiveNumber);
   app.add_option("--window", settings.window, "Puts in flight")->check(CLI::PositiveNumber);
   app.add_flag("--full", settings.full, "Start with the buffer full of evictable shards");

@@ -6,8 +6,8 @@
 namespace cairn::archive {
 
 /// Format 2 has the same layout. Its versions may have packs in subfolders, which an older release would call
-/// lost.
-constexpr std::uint32_t log_format_version = 4;
+/// lost. So has format 5, whose longer segments it would call damaged.
+constexpr std::uint32_t log_format_version = 5;
 
 std::string encode_log_entry(std::uint64_t position, const LogEntry& entry);
 /// Throws Corrupt if the bytes are damaged or belong at another position, and Refused for a newer format.

@@ -34,11 +34,13 @@ constexpr std::size_t min_node_capacity_bytes = 1 * MiB;
 
 constexpr std::size_t frame_bytes = 256 * KiB;     ///< Before compression.
 constexpr std::size_t wide_frame_bytes = 2 * MiB;  ///< The same, for variables that are coded together.
-constexpr std::size_t segment_bytes = 8 * MiB;
-constexpr std::size_t pack_bytes = 520 * MiB;  ///< One object in the archive.
+constexpr std::size_t segment_bytes = 8 * MiB;     ///< Unless its rank is large.
+constexpr std::size_t longest_segment_bytes = 15 * MiB;
+constexpr std::size_t pack_bytes = 527 * MiB;  ///< One object in the archive.
 
 constexpr std::size_t message_head_bytes = 16 * MiB;
 constexpr std::size_t message_body_bytes = 16 * MiB;
+static_assert(longest_segment_bytes < message_body_bytes, "one message carries a whole segment");
 
 }  // namespace limits
 }  // namespace cairn

@@ -51,7 +51,7 @@ std::uint32_t get_fixed(serial::Reader& in, int bytes) {
 // Neighbouring keys can come from any ranks. So all that they still have in common comes first, where it
 // compresses to one repeat, and the rest takes no more bytes than it needs.
 void put_extent(std::string& value, const Extent& extent) {
-  static_assert(limits::segment_bytes < 1U << 24);
+  static_assert(limits::longest_segment_bytes < 1U << 24);
   const auto& [id, length, placement] = extent.segment;
   std::array<char, 13 * serial::most_varint_bytes<std::uint64_t>> fields;
   char* out = fields.data();

@@ -16,7 +16,7 @@ constexpr std::uint32_t pack_subfolders = 64;
 constexpr std::uint32_t long_bit = 1U << 25;
 
 constexpr std::uint64_t least_pack_bytes = 32 * MiB;
-constexpr std::uint64_t most_pack_bytes = limits::pack_bytes - limits::segment_bytes;
+constexpr std::uint64_t most_pack_bytes = limits::pack_bytes - limits::longest_segment_bytes;
 /// One node fetches this much of a long pack, so that it can do so with one request.
 constexpr std::uint64_t span_bytes = 128 * MiB;
 

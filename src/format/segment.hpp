@@ -86,7 +86,7 @@ struct SegmentRef {
 
   /// Must hold before anything else is asked of a reference that was read or received.
   constexpr bool valid() const {
-    return length > 0 && length <= limits::segment_bytes && placement.has_data() &&
+    return length > 0 && length <= limits::longest_segment_bytes && placement.has_data() &&
            id.offset <= limits::pack_bytes - length;
   }
   /// Data shard I is the segment's bytes from I times this, padded with zeros. Parity shards are as long.

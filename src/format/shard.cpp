@@ -25,7 +25,7 @@ std::uint32_t seed_of(const ShardId& id) { return static_cast<std::uint32_t>(has
 }  // namespace
 
 void write_shard_header(const ShardId& id, ByteView bytes, ByteSpan out, const SegmentRef& segment) {
-  require(bytes.size() <= limits::segment_bytes, "a shard is no longer than a segment");
+  require(bytes.size() <= limits::longest_segment_bytes, "a shard is no longer than a segment");
   write_shard_header(id, bytes.size(), crc32c(bytes), out, segment);
 }
 
@@ -52,7 +52,7 @@ ShardHeader read_shard_header(ByteView record) {
   auto& [id, length, placement] = header.segment;
   id = header.id.segment;
   load_fields(&record[length_at], header.length, header.checksum, length, placement.group, placement.slots);
-  if (header.length > limits::segment_bytes) {
+  if (header.length > limits::longest_segment_bytes) {
     fail(Errc::corrupt, "a shard claims {} bytes, more than any segment has", header.length);
   }
   return header;

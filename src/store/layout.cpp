@@ -14,7 +14,7 @@ namespace {
 
 static_assert(std::endian::native == std::endian::little, "tables are stored as they lie in memory");
 static_assert(sizeof(Entry) == 24 && std::is_trivially_copyable_v<Entry>);
-static_assert(limits::segment_bytes < (1U << 24), "an entry has 24 bits for the length");
+static_assert(limits::longest_segment_bytes < (1U << 24), "an entry has 24 bits for the length");
 
 /// The last bytes of a sealed file.
 struct Trailer {

@@ -11,7 +11,7 @@ namespace cairn::store {
 
 /// Every node has this folder, so its format also keeps out releases that would misread the catalog's
 /// records.
-constexpr std::uint32_t buffer_format = 3;
+constexpr std::uint32_t buffer_format = 4;
 
 /// An empty file, whose name carries the folder's format.
 std::string format_marker(std::uint32_t version = buffer_format);
@@ -44,7 +44,7 @@ constexpr bool is_staged(const format::ShardId& id) { return id.index == format:
 class Entry {
  public:
   Entry() = default;
-  /// The length is at most limits::segment_bytes.
+  /// The length is at most limits::longest_segment_bytes.
   Entry(const format::ShardHeader& header, std::uint64_t offset);
 
   format::ShardId id(TxnId txn) const;

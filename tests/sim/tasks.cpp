@@ -141,10 +141,15 @@ class Work : public std::enable_shared_from_this<Work> {
     if (result_) return result_;
     Tiers& tiers = world_.tiers;
     const bool open = task.open != TxnId::none;
-    const std::vector<SegmentNumber> segments =
+    std::vector<SegmentNumber> segments =
         open ? led_segments(task.open) : tiers.index(task.portion.root).segments;
     if (const Errc code = open ? Errc::ok : read(segments.back()); code != Errc::ok)
       return failed(code, "no index");
+    if (!open) {
+      std::ranges::copy_if(
+          tiers.index(task.portion.root).borrowed, std::back_inserter(segments),
+          [&](SegmentNumber number) { return task.lenders.contains(tiers.segment(number).ref.id.pack.txn); });
+    }
     for (NodeId other = 0; other < world_.plan.nodes; ++other) {
       if (map().up(other) && !answers(other)) return failed(Errc::unavailable, "a node gives no inventory");
     }

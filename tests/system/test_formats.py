@@ -73,7 +73,7 @@ def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
     # credential.
     stored.up()
     # Releases up to 0.3.0 refuse a folder with this file. They would count a rule's steps as IDs.
-    assert len(list(stored.dir.glob("node-*/shards/format-3"))) == 4
+    assert len(list(stored.dir.glob("node-*/shards/format-4"))) == 4
     assert [(entry["state"], entry["buffered"]) for entry in stored.json("ls", "blocks")] == [
         ("persisted", True), ("aborted", False), ("persisted", False)]
     assert stored.json("retain", "many")["keep_every"] == 50

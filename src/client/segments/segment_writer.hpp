@@ -32,6 +32,8 @@ class SegmentWriter {
 
   /// How many data shards the next segment would get.
   std::uint32_t data_shards();
+  /// Of the next segment; see SegmentSize.
+  std::size_t usual_capacity(std::size_t first_shard_bytes);
   /// Starts a segment, once there is memory for `capacity` bytes of it.
   format::SegmentBuilder& open(std::size_t capacity);
   /// Sends the open segment, without waiting for it to be stored. A rank's may yet be `moved`.

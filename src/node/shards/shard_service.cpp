@@ -113,7 +113,7 @@ bool ShardService::full_until_drained(std::size_t bytes) const {
 void ShardService::read(const format::ShardId& id, std::uint32_t offset, std::uint32_t length, bool verify,
                         Priority priority, Callback<Buffer> done, Owner client,
                         const std::stop_token& withdrawn) {
-  if (length == 0 || length > limits::segment_bytes || priority > last_priority) {
+  if (length == 0 || length > limits::longest_segment_bytes || priority > last_priority) {
     return done(failure(Errc::invalid, "a read of {} bytes of a shard is not possible", length));
   }
   ++under_way_;

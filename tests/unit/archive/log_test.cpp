@@ -26,7 +26,7 @@ std::string with_checksum(std::string bytes) {
 
 TEST(LogFormat, IsAsDocumented) {
   EXPECT_EQ(encode_log_entry(0x0102, {7, "hi"}),
-            with_checksum("CAIRNLOG\4\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s));
+            with_checksum("CAIRNLOG\5\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s));
   EXPECT_EQ(decode_log_entry(0x0102, with_checksum("CAIRNLOG\1\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s)),
             (LogEntry{7, "hi"}));
   EXPECT_EQ(decode_log_entry(0x0102, with_checksum("CAIRNLOG\3\0\0\0\7\0\0\0\2\1\0\0\0\0\0\0hi"s)),
@@ -48,7 +48,7 @@ TEST(LogFormat, AnyFlippedBitCutOrMoveIsCorrupt) {
 }
 
 TEST(LogFormat, ANewerFormatIsRefused) {
-  EXPECT_THROW(decode_log_entry(0, with_checksum("CAIRNLOG\5\0\0\0"s)), Refused);
+  EXPECT_THROW(decode_log_entry(0, with_checksum("CAIRNLOG\6\0\0\0"s)), Refused);
 }
 
 class Log : public testing::Test {

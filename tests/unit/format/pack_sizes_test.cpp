@@ -46,6 +46,8 @@ TEST(PackSizes, TheLargestHoldsValidSegmentsAndEachHasItsOwnName) {
   std::set<std::uint32_t> ordinals;
   for (const auto& [pack, size] : rank.sizes) ordinals.insert(ordinal_of(pack));
   EXPECT_EQ(ordinals, (std::set<std::uint32_t>{0, 1, 2, 3, 4, 5, 6, 7, 8}));
+  const RanksPacks large({limits::ranks, 4}, 4 * GiB, limits::longest_segment_bytes - 1);
+  for (const auto& [pack, size] : large.sizes) EXPECT_LE(size, limits::pack_bytes);
 }
 
 }  // namespace

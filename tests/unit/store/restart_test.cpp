@@ -134,7 +134,7 @@ TEST_F(Restart, KeepsStagedCopiesAndLeavesStrangersAlone) {
   ShardStore store = open_store(disk);
   EXPECT_TRUE(serves(store, staged(1, 0), 10));
   store.drop(TxnId{1});
-  EXPECT_THAT(disk->list(), ElementsAre("format-3", "notes.shards"));
+  EXPECT_THAT(disk->list(), ElementsAre("format-4", "notes.shards"));
 }
 
 TEST_F(Restart, PinsStagedCopiesForAsLongAsTheyAreKept) {
@@ -156,7 +156,7 @@ TEST_F(Restart, PinsStagedCopiesForAsLongAsTheyAreKept) {
 
 TEST_F(Restart, RefusesANewerFormat) {
   disk->open(format_marker(buffer_format + 1), Access::create);
-  EXPECT_THAT([&] { open_store(disk); }, testing::ThrowsMessage<Refused>(testing::HasSubstr("format 3")));
+  EXPECT_THAT([&] { open_store(disk); }, testing::ThrowsMessage<Refused>(testing::HasSubstr("format 4")));
   EXPECT_EQ(disk->list().size(), 1);
 }
 
