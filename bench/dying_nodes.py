@@ -86,6 +86,7 @@ def main(args: argparse.Namespace, folder: Path) -> None:
             elif line.startswith(f"version {VERSIONS} committed"):
                 ended = float(line.split()[-2])
                 over.set()
+        over.set()
         out = bench.communicate()[0]
         assert bench.returncode == 0, "".join(said[-12:])
         seen = json.loads(out)

@@ -272,6 +272,10 @@ void MembershipChanges::regroup_nodes() {
                       state_.ledger.at_risk().empty() && !roster.any_impaired();
   const std::set<NodeId> missed = missed_nodes();
   if (!missed.empty()) spaces.emptier = emptier_nodes(roster);
+  spaces.spares_untried = !missed.empty() && std::ranges::none_of(versions_.all(), [](const auto& entry) {
+    const OpenVersion& version = entry.second;
+    return !version.trouble.ok() && (version.surveyed || !version.repair);
+  });
   const std::tuple seen(roster.upheavals(), std::ranges::count_if(*active_, long_dead), moved,
                         roster.writable_nodes(), spaces, missed);
   if (seen == at_rest_) return;

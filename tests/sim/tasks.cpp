@@ -155,7 +155,7 @@ class Work : public std::enable_shared_from_this<Work> {
     }
     if (map().groups.empty()) return failed(Errc::unavailable, "no map");
     result_.emplace();
-    for (commit::SegmentShare share(task.portion); const SegmentNumber number : segments) {
+    for (commit::SegmentShare share(task.portion, task.lost_slots); const SegmentNumber number : segments) {
       const Segment& segment = tiers.segment(number);
       if (!in_stretch(task.portion, number) || !share.takes(segment.ref)) continue;
       commit::Holding& holding = result_->holdings.emplace_back(segment.ref.placement);

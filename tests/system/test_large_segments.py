@@ -4,7 +4,7 @@ import random
 import zlib
 from pathlib import Path
 
-from support import MiB, Start, drain_held
+from support import MiB, Start, drain_held, start_rank
 
 
 def test_long_segments_are_repaired_drained_and_staged(start: Start, tmp_path: Path) -> None:
@@ -17,7 +17,10 @@ def test_long_segments_are_repaired_drained_and_staged(start: Start, tmp_path: P
         assert zlib.crc32(cluster.run("get", "r", 1, "data").out) == zlib.crc32(source.read_bytes())
 
     with drain_held(cluster):
-        cluster.run("put", "r", 1, f"data={source}")
+        # A lone rank would have a thread for each core, whose memory its segments would lack.
+        other = start_rank(cluster, "r", 1, 1, 2)
+        cluster.run("put", "r", 1, f"data={source}", "--rank", 0, "--ranks", 2, "--job", "job")
+        other.finish()
         cluster.wipe(11)
         cluster.up()
         cluster.run("wait")
@@ -25,7 +28,7 @@ def test_long_segments_are_repaired_drained_and_staged(start: Start, tmp_path: P
             check()
     cluster.run("persist", "r", 1)
     verified = cluster.json("verify", "r", 1)
-    assert verified["bad_shards"] == 0 and verified["segments"] < 40  # Shards of 512 KiB would make more.
+    assert verified["bad_shards"] == 0 and verified["segments"] < 48  # Shards of 512 KiB make 54.
     cluster.run("evict", "r", 1)
     check()
     cluster.run("stage", "r", 1)

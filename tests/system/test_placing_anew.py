@@ -4,9 +4,10 @@ import re
 from pathlib import Path
 
 import pytest
+from faults.client import Job
 from faults.cluster import Cluster, wait_for
-from support import (MiB, Start, begin_and_put, commit, digests, drain_held, in_own_network, job_of, members,
-                     shard_files, succeed, wait_state)
+from support import (MiB, Start, begin_and_put, check, commit, digests, drain_held, in_own_network, info,
+                     job_of, members, put, shard_files, succeed, wait_state)
 
 
 def others(cluster: Cluster, nodes: int) -> list[int]:
@@ -107,3 +108,38 @@ def test_second_slots_do_not_fill_their_nodes(start: Start) -> None:
 
 def test_a_rank_leaves_a_home_that_gets_only_small_packets(tmp_path: Path) -> None:
     assert "saved" in in_own_network("bad_links.py", tmp_path / "cluster", "mtu-shards", as_init=True)
+
+
+def finish_behind_another(cluster: Cluster, job: Job) -> dict[str, str]:
+    """Version 2 is whole on the nodes, and waits for version 1."""
+    succeed(job.step("begin", version=1))
+    parts = begin_and_put(job, 2, 2 * MiB)
+    succeed(job.step("finish", version=2))
+    wait_state(cluster, "r", 2, "finished")
+    return parts
+
+
+def test_with_three_parity_shards_a_version_commits_though_three_nodes_die(start: Start) -> None:
+    """Only spares can give it back a margin of two."""
+    cluster = start("--nodes", 12, "--parity", 3, "--capacity", "1GiB", "--replace-after", "1h")
+    cluster.wait_healthy()
+    with drain_held(cluster), job_of(cluster, "r", 4) as job:
+        parts = finish_behind_another(cluster, job)
+        order = others(cluster, 12)
+        cluster.wipe(*order[:3])
+        succeed(job.step("abort", version=1) + job.step("wait", version=2))
+        cluster.wipe(*order[3:5])
+        assert digests(cluster, "r", 2) == parts
+
+
+def test_a_version_that_has_lost_too_many_shards_ends_and_its_next_try_commits(start: Start) -> None:
+    cluster = start("--nodes", 8, "--capacity", "1GiB", "--replace-after", "1h")
+    cluster.wait_healthy()
+    with drain_held(cluster), job_of(cluster, "r", 4) as job:
+        finish_behind_another(cluster, job)
+        cluster.kill(*others(cluster, 8)[:3])
+        succeed(job.step("abort", version=1))
+        wait_state(cluster, "r", 2, "aborted")
+        assert "lost more shards than its parity covers with nodes" in info(cluster, "r", 2)["reason"]
+    put(cluster, "r", 2, 2 * MiB)
+    check(cluster, "r", 2, 2 * MiB)

@@ -26,8 +26,7 @@ class Bug:
 
 BUGS = {
     "P1": Bug("repair counts a missing shard as held",
-              [("node/tasks/repair.cpp", "if ((finding.in_place >> index & 1) == 0) {", "if (false) {"),
-               ("client/segments/survey.cpp", "if ((in_place >> index & 1) != 0) nodes", "nodes")],
+              [("client/segments/survey.cpp", "if ((in_place >> index & 1) != 0) nodes", "nodes")],
               "--faults 4 --kinds wipe", "acknowledged_is_read_at_the_end"),
     "prune": Bug("a sweep forgets what kept versions borrow",
                  [("commit/prune/sweep_plan.cpp",

@@ -14,8 +14,9 @@
 namespace cairn::client {
 
 /// Each has its own connection, so that a small message never waits behind a checkpoint's bytes.
+/// Puts are offered in order, so those that a commit awaits of a node have their own.
 /// A call on `single` has one that ends with it.
-enum class Lane : std::uint8_t { small, bulk_read, bulk_write, single };
+enum class Lane : std::uint8_t { small, bulk_read, bulk_write, awaited_write, single };
 
 constexpr Lane lane_for(Priority priority) {
   return priority == Priority::small_read ? Lane::small : Lane::bulk_read;

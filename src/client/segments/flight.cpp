@@ -21,8 +21,8 @@ constexpr Millis failure_penalty = 2s;
 // For nodes that fail this writer but not the coordinator. On a crowded host, connecting takes seconds.
 constexpr Millis unreachable_grace = 3s;
 constexpr std::uint32_t most_failures = 3;
-// Dead nodes' slots pass on within this time. A segment that can be read without their shards just sends
-// those.
+// Dead nodes' slots pass on within this time. A large segment that can be read without their shards just
+// sends those.
 constexpr Millis stand_in_grace = 2s;
 
 bool is_broken(const commit::ClusterMap& map, const Place& place) {
@@ -195,6 +195,25 @@ void Flight::note_silence(const Map& map, std::size_t number, bool silent, Insta
   if (map.evicting(place.node)) place.last_evicting = now;
 }
 
+void Flight::forget_dead(const Map& map, Instant now) {
+  const auto is_lost = [&](const Place& place) { return place.step == Step::synced && !map.up(place.node); };
+  // Where most are down, the coordinator has more likely yet to hear from them.
+  if (settled_ || std::ranges::none_of(places_, is_lost) ||
+      2 * map.down_nodes().size() >= present_nodes(map.members).size())
+    return;
+  synced_ = 0;
+  for (std::size_t number = 0; number < places_.size(); ++number) {
+    Place& place = places_[number];
+    if (is_lost(place)) {
+      place.step = Step::idle;
+      place.since = now;
+      sent_ &= ~(1U << number);
+    }
+    if (place.step == Step::synced) synced_ |= 1U << shard_of(number).value();
+  }
+  last_synced_ = now;
+}
+
 bool Flight::may_leave_out(const Map& map, std::uint32_t shard, Instant now) {
   const Place& own = places_[shard];
   // The way from this writer alone may be slow.
@@ -260,7 +279,8 @@ std::optional<std::set<NodeId>> Flight::failed_nodes(const Map& map, Instant now
   }
   // A slow node whose room is needed will be in the next stripe too, which can do without one shard.
   if (slow && needed == Protection::left_out) failed += needed;
-  if (!slow && synced_count() >= segment_.placement.data_shards() && now - last_synced_ < stand_in_grace)
+  if (!slow && segment_.has_spares() && synced_count() >= segment_.placement.data_shards() &&
+      now - last_synced_ < stand_in_grace)
     return std::nullopt;
   // If half of the nodes fail one writer, the fault is its own.
   if (failed <= Protection::left_out || 2 * nodes.size() >= present_nodes(map.members).size())

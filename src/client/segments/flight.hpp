@@ -59,6 +59,10 @@ class Flight {
   void take_answer(std::size_t place, Result<protocol::Stored> answer, Instant now);
   void note_silence(const Map& map, std::size_t place, bool silent, Instant now);
 
+  /// Takes back the shards that were synced on nodes that have died since. To send one again costs a k-th of
+  /// its repair.
+  void forget_dead(const Map& map, Instant now);
+
   /// Who holds the segment, once all shards are synced or the rest are not worth the wait.
   std::optional<commit::Holding> settle(const Map& map, Instant now);
   bool settled() const { return settled_; }

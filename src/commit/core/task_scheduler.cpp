@@ -13,6 +13,8 @@ constexpr std::uint64_t most_stretches_per_node = 32;
 constexpr std::size_t portions_at_once = 2;
 // Nodes repair at uneven rates, so even a small table is dealt in rounds, and the faster ones take more.
 constexpr std::uint64_t least_round_bytes = 20 * MiB;
+// A commit waits for the last node, and only some of the segments need work.
+constexpr std::uint64_t least_awaited_round_bytes = 4 * MiB;
 constexpr std::uint64_t most_rounds = 8;
 constexpr std::uint32_t most_pieces_of_a_share = 16;
 constexpr std::uint32_t failures_before_last_resort = 3;
@@ -116,8 +118,11 @@ Spread::Spread(const Record& record, const std::vector<NodeId>& nodes, MakeTask 
     : Spread(record, nodes.size(), std::move(make)) {
   if (nodes.empty()) return;
   if (!in_stretches_) {
-    portions_ *=
-        std::clamp<std::uint64_t>(record.totals.stored_bytes / portions_ / least_round_bytes, 1, most_rounds);
+    const Task task = make_(portion(0));
+    const auto* repair = std::get_if<RepairTask>(&task);
+    const std::uint64_t round =
+        repair != nullptr && repair->awaited ? least_awaited_round_bytes : least_round_bytes;
+    portions_ *= std::clamp<std::uint64_t>(record.totals.stored_bytes / portions_ / round, 1, most_rounds);
     lanes_.resize(std::min(std::size_t{portions_}, lanes_.size() * portions_at_once));
   }
   // Small versions must not all start at one node.
@@ -209,6 +214,14 @@ bool Spread::cannot_read(const ClusterMap& map) const {
     return lane.unread_before && lane.unread_without.size() > 1 &&
            std::ranges::none_of(lane.unread_without, [&](NodeId node) { return map.up(node); });
   });
+}
+
+std::vector<NodeId> Spread::unread_without(const std::function<bool(NodeId)>& gone) const {
+  for (const Lane& lane : lanes_) {
+    if (!lane.unread_without.empty() && std::ranges::all_of(lane.unread_without, gone))
+      return lane.unread_without;
+  }
+  return {};
 }
 
 bool Spread::stands_still(Millis now) const {

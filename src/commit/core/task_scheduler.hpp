@@ -127,6 +127,8 @@ class Spread {
   }
   /// The same twice in a row, for want of nodes that are all still down.
   bool cannot_read(const ClusterMap& map) const;
+  /// The nodes without which a portion's last try could not read it, if they are all `gone`.
+  std::vector<NodeId> unread_without(const std::function<bool(NodeId)>& gone) const;
   std::vector<Holding> holdings() const { return holdings_.joined(); }
   const PackFindings& findings() const { return findings_; }
 

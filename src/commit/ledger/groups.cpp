@@ -83,7 +83,7 @@ class Regrouping {
   }
 
   // A segment whose two lost shards are rebuilt on two nodes that have one each still survives any failure.
-  void stand_in(Group& group, const std::set<NodeId>& missed, const std::set<NodeId>& emptier) {
+  void stand_in(Group& group, const std::set<NodeId>& missed, const Spaces& spaces) {
     for (const bool as_second : {false, true}) {
       std::vector<Slot*> lacking;
       for (Slot& slot : group) {
@@ -100,13 +100,18 @@ class Regrouping {
       // Only a node that is a whole domain may have two shards of a segment, so that spare_shards sees it.
       const std::vector<NodeId> present = present_nodes(map_.members);
       const bool lone = map_.domains.sizes(present).size() == present.size();
+      // Spares need only half of the shards, and share them among all nodes.
+      if (as_second && lone && spaces.spares_untried &&
+          std::cmp_greater_equal(spares_among(group.size(), map_.protection(), map_.tight),
+                                 map_.protection().margin()))
+        return;
       for (Slot* slot : lacking) {
         const auto fit = [&](NodeId node) {
           return as_second ? slots_of(group, node) == 1 && (lone || same_domain(slot->front(), node))
                            : may_take(group, *slot, node, 1);
         };
         const auto rank = [&](NodeId node) {
-          return std::tuple(as_second && emptier.contains(node), map_.avoided(node), map_.slow(node),
+          return std::tuple(as_second && spaces.emptier.contains(node), map_.avoided(node), map_.slow(node),
                             !may_take(group, *slot, node), !lists(*slot, node), load_[node]);
         };
         const auto node = best(fit, rank);
@@ -243,7 +248,7 @@ class Regrouping {
     return_lent();
     for (Group& group : groups_) part_second_slots(group);
     relieve(long_dead, false);
-    for (Group& group : groups_) stand_in(group, missed, spaces.emptier);
+    for (Group& group : groups_) stand_in(group, missed, spaces);
     for (const NodeId node : spaces.cramped) {
       for (Group& group : groups_) {
         const auto slot = std::ranges::find_if(group, std::bind_front(holds, node));

@@ -18,6 +18,7 @@ struct Spaces {
   std::set<NodeId> unused;   ///< Those in use by writers that neither have nor are owed an unpersisted shard.
   std::set<NodeId> emptier;  ///< Those that hold far less than most, as with a new disk.
   bool all_unused = false;   ///< No version is open, and the archive has all the others.
+  bool spares_untried = false;  ///< Repair may yet give every open version its margin on the stripes' spares.
 
   bool operator==(const Spaces&) const = default;
 };
@@ -29,8 +30,8 @@ struct Spaces {
 /// holder forgotten, unless it has retired.
 ///
 /// `missed` are dead nodes that an open version has used. Where it could not commit without them, they lose
-/// their slots at once: to spares, or else as second slots to nodes of the group, until a spare comes.
-/// The lists do not show whose a second slot is, so the caller keeps that as `lent`.
+/// their slots at once: to nodes outside the group, or else as second slots to its own, until such a node
+/// comes. The lists do not show whose a second slot is, so the caller keeps that as `lent`.
 std::vector<Group> regroup(const ClusterMap& map, const std::function<bool(NodeId)>& long_dead, bool moved,
                            const Spaces& spaces = {}, const std::set<NodeId>& missed = {},
                            LentSlots* lent = nullptr);

@@ -10,15 +10,21 @@ namespace cairn::commit {
 
 class SegmentShare {
  public:
-  explicit SegmentShare(const Portion& portion) : part_(portion.part), parts_(portion.parts) {
+  explicit SegmentShare(const Portion& portion, std::map<std::uint16_t, std::uint16_t> lost_slots = {})
+      : part_(portion.part), parts_(portion.parts), lost_slots_(std::move(lost_slots)) {
     if (portion.part >= portion.parts)
       fail(Errc::invalid, "a repair has no part {} of {}", part_, portion.parts);
   }
 
   /// Is asked about every segment of the portion's stretch, in order. Each goes to the lightest part.
-  /// Each width is dealt by itself, since the stripes from after a failure are narrower and lack nothing.
+  /// Each width is dealt by itself, since the stripes from after a failure are narrower and lack nothing. So
+  /// are those that have lost their margin.
   bool takes(const format::SegmentRef& segment) {
-    const std::uint32_t width = segment.placement.shards();
+    const auto lost = lost_slots_.find(segment.placement.group_number());
+    const bool needy = lost != lost_slots_.end() &&
+                       std::cmp_greater(std::popcount<std::uint16_t>(segment.placement.slots & lost->second),
+                                        Protection::left_out);
+    const std::uint32_t width = needy ? 0 : segment.placement.shards();
     auto& loads = loads_[width];
     while (loads.size() < parts_) loads.emplace(0, loads.size());
     const auto [bytes, turn] = loads.top();
@@ -32,6 +38,7 @@ class SegmentShare {
 
   std::uint32_t part_;
   std::uint32_t parts_;
+  std::map<std::uint16_t, std::uint16_t> lost_slots_;
   std::map<std::uint32_t, std::priority_queue<Load, std::vector<Load>, std::greater<>>> loads_;
 };
 

@@ -66,6 +66,9 @@ constexpr Millis repair_retry = 5s;
 constexpr Millis drain_gives_way = 60s;  ///< The longest that a share whose upload failed waits for repair.
 /// How long a starting cluster waits for an archive that hangs, as a directory can. Others answer or fail.
 constexpr Millis cold_archive_check = 60s;
+/// How long a finished version that cannot be read waits for the nodes that have the rest, if it could be
+/// written again without them. A process that is restarted is back by then.
+constexpr Millis shards_missed = 10s;
 /// How long past its deadline a finished version may lack an index or enough live shards.
 constexpr Millis seal_grace = 10s;
 

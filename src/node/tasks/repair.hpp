@@ -5,7 +5,7 @@
 
 namespace cairn::node {
 
-/// What all of a node's repairs share.
+/// What a node's repairs of one priority share.
 struct Repairs {
   explicit Repairs(std::size_t memory_bytes)
       : gathering(memory_bytes / 8 * 7, 64), sending(memory_bytes / 8) {}
@@ -14,10 +14,11 @@ struct Repairs {
   Budget sending;  ///< Rebuilt shards on their way to their nodes.
 };
 
-/// Returns who holds the portion's shards afterwards. Shards of nodes that are down stay missing.
-/// A task that is both evictable and sparing guards a restart point in an outage. It takes in all that the
-/// version borrows, passes if its index has left the buffer, and fails unless the rest ends with a spare.
-std::vector<commit::Holding> repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
-                                    const std::stop_token& stop);
+/// Says who holds the portion's shards afterwards. Shards of nodes that are down stay missing, but for those
+/// that the margin needs and spares can take. A task that is both evictable and sparing guards a restart
+/// point in an outage. It takes in all that the version borrows, passes if its index has left the buffer, and
+/// fails unless the rest ends with a spare.
+commit::TaskResult repair(Resources& node, Repairs& repairs, const commit::RepairTask& task,
+                          const std::stop_token& stop);
 
 }  // namespace cairn::node

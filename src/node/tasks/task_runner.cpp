@@ -73,7 +73,7 @@ commit::TaskResult TaskRunner::run(const commit::Task& task, const Signals& sign
   check_stop(stop);
   if (const auto* build = std::get_if<commit::BuildTask>(&task)) return indexer_.build(*build, stop);
   if (const auto* mend = std::get_if<commit::RepairTask>(&task)) {
-    return {.holdings = repair(node_, repairs_, *mend, stop)};
+    return repair(node_, mend->awaited ? awaited_repairs_ : repairs_, *mend, stop);
   }
   if (const auto* pause = std::get_if<commit::PauseTask>(&task)) {
     drains_.pauses.pause(*pause, stop);

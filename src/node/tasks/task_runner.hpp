@@ -53,6 +53,9 @@ class TaskRunner {
   // Apart, so that a slow archive never holds up a repair.
   Drains drains_{node_.memory.background / 4 * 3};
   Repairs repairs_{node_.memory.background / 4};
+  // The others hold their memory while they give way on the link, and a commit must not wait behind them.
+  // This stands in for the incoming shards of its version, whose writers have ended.
+  Repairs awaited_repairs_{node_.memory.incoming_shards / 4};
   Background sweeps_{MiB, 8};
   PackChecker checker_{node_, watch_, drains_.large};
   // Near the host's limits a pool has one thread, and these must not wait for a drain or for each other.
