@@ -31,4 +31,4 @@ We had first let an unanswered report wait for a whole lease. But a connection d
 With 0.075 cores the failover now ends, but the version is still lost. The benchmark moves a sixth of all ranks to one home at once, which real ranks do not.
 The script itself, with 128,000 ranks and 0.3 cores, then passed with one new term.
 
-**Still open:** the script with 800 processes and TLS saved its version in 28 and 29 s, but once aborted it for a rank that "lost contact", after four new terms.
+**Open until [busy peers were awaited](busy-is-not-dead.md):** the script with 800 processes and TLS saved its version in 28 and 29 s, but once aborted it for a rank that "lost contact", after four new terms.

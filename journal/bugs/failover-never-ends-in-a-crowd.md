@@ -10,8 +10,8 @@
 - **Fix.** See [the decision](../failover-under-load.md).
 - **Test.** `Election.*`, `Calls.AControlCallPassesTheThreadsOfAllClients`, `CrowdedHome.*`, and the first three of `OneFault.*`.
 
-**Still open.** `takeover-of-a-crowd-never-ends` had passed its one run after the fix. Run again on an idle machine, the failover ended after one term, but the version was aborted. The script is back among the known bugs.
+**It came back.** `takeover-of-a-crowd-never-ends` had passed its one run after the fix. Run again on an idle machine, the failover ended after one term, but the version was aborted.
 
 The logs of three more runs showed [one cause, which is fixed](former-home-ends-a-lease.md), and a loop that is left. With 0.22 cores for each node, the index must be built again after the failover.
 The build makes a home silent for seconds, so it counts as down, and its 21,000 ranks seem to move with their keys. The build then fails, as "the merged keys are no longer at their home", and the next one overloads another node.
-One run had seven failed builds in 110 s. In another, a rank lost its lease 5 s after a node was counted as down. The cure is a cheaper move or build, which is speed work.
+One run had seven failed builds in 110 s. In another, a rank lost its lease 5 s after a node was counted as down. The cure was to [await a node that is only busy](../busy-is-not-dead.md), and to keep the index across terms. `BusyNodes.*` and `EarlyIndex.*` test those.

@@ -44,6 +44,27 @@ struct Setting {
   std::size_t memory_bytes;
 };
 
+TEST(KeySpool, AHubsListHasItsNeighboursEntriesAndEndsWithItsOwnWriter) {
+  KeySpool shelf(testing::TempDir(), GiB);
+  shelf.put(message_of(0));
+  Entries expected = entries_of(0);
+  std::vector<std::unique_ptr<format::Cursor>> neighbours;
+  for (const commit::PartyId writer : {1, 2}) {
+    format::RunBuilder run;
+    for (const auto& [key, value] : entries_of(writer))
+      run.add(key, value), expected.emplace_back(key, value);
+    neighbours.push_back(format::read_run(run.finish()));
+  }
+  const std::uint64_t list = shelf.merge({.writers = {0}, .page_bytes = GiB}, {}, std::move(neighbours)).list;
+  Entries found = fetch_all(shelf, {.list = list, .bytes = 5000});
+  EXPECT_TRUE(std::ranges::is_sorted(found, {}, &Entries::value_type::first));
+  std::ranges::sort(found);
+  std::ranges::sort(expected);
+  EXPECT_EQ(found, expected);
+  shelf.forget(0);
+  EXPECT_THROW(shelf.fetch({.list = list}), Unavailable);
+}
+
 TEST(KeySpool, MergesTheSameEntriesWhereverTheyAreKept) {
   Entries expected;
   for (const commit::PartyId writer : {0, 1, 2})
