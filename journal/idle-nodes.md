@@ -35,7 +35,7 @@ Sharing threads saved none: 386 a second among 16 nodes. Most came from the cata
 | The search for a coordinator | 20 | When its silence could be too long |
 | Watchers | About 45 | 4 for the timer, and 4 for covered folders |
 
-These were changed together, so only their sum is measured, with `bench/growth.py`. It gives the median node.
+These were changed together, so only their sum is measured, with `bench/growth.py`. It gives the median node. The last two rows are from an idle machine, and the others from a busy one.
 
 | Nodes | Threads | Of a core | Wake-ups a second |
 |---|---|---|---|
@@ -44,8 +44,9 @@ These were changed together, so only their sum is measured, with `bench/growth.p
 | 64 | 24 | 0.66% | 90 |
 | 192 | 24 | 0.36% | 42 |
 | 500 | 24 | 0.22% | 35 |
+| 1,000 | 24 | 0.25% | 35 |
 
-**The goal of 30 wake-ups is missed, and 0.3% holds only from 256 nodes on.** By count, a heartbeat costs five wake-ups: two in the relay, two in the network's thread, and that one's tick after a read.
+**The goal of 30 wake-ups is missed, and 0.3% holds only for the two largest.** By count, a heartbeat costs five wake-ups: two in the relay, two in the network's thread, and that one's tick after a read.
 Small clusters send ten a second, which is what finds a dead node in one. Twelve more watch the disks and mounts, and a longer period would widen the window of those guards. A node with a seat still ticks every 20 ms.
 
 The 24 are for two network threads. A node that has its host to itself has one for each core up to 16, and one more for every four. Those do not end, since connections are bound to them.

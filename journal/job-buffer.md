@@ -131,4 +131,19 @@ Kubernetes, and `srun cairn job`, start the same command line everywhere, and th
 
 No command travels: each host runs its own, so the leader's port is no way to run a program. The leader's host has an agent like any other, on a thread.
 If the leader is killed, the agents close the buffer by themselves. If it falls silent, they cannot tell that from a cut, and wait.
-This was tried with five processes on one machine.
+This was tried on one machine only: with five processes in the tests, and once with 100 and an archive on S3.
+
+## The goals, on an idle machine
+
+`bench/job_buffer.py --tries 3 --mib 128`, with 16 hosts on one machine of 32 cores, and a directory as the archive.
+
+| | Goal | Measured |
+|---|---|---|
+| Serving, with no versions; with 10,000 | 2 s | 0.47; 1.41 (at most 1.45) |
+| From a host's silence until the command runs again | 15 s | 9.1 and 9.4 |
+| From the last commit to the exit, for 2.68 s of bytes to S3 | 3.9 s | 2.86 |
+| The next job's read of those | 2.95 s | 2.71 |
+| 1,000 hosts: serving; the end | | 11.7; 2.0 |
+
+The silent host's processes were stopped, so its kernel still answered. On a busy machine, 10,000 versions took 1.8 to 3.4 s, most of it in the founding.
+That still reads the whole log, 5,300 entries, though the handover has their sum. A distant archive will miss the goal until it starts where the handover ends.

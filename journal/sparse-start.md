@@ -36,11 +36,28 @@ And a blank node passes as one that has never served if none of the few has met 
 ## What 1,000 nodes taught
 
 With all of that, 500 nodes served in 6.6 s, and 1,000 never did: every node was up, the machine was mostly idle, and no `status` got an answer.
-The first guesses were the map's news and the catalog's ballots, which are in the table, and changed nothing. A profile showed a coordinator with little to do.
-Each node asks once where the archive's log ends. That question stood in line with listings, 16 at a time and for up to 3 s, while its asker gave up after 500 ms and asked again. From about 700 nodes on, every answer came too late.
+The first guesses were the map's news and the catalog's ballots, which are in the table, and did not end it. A profile showed a coordinator with little to do.
+Each node asks once where the archive's log ends. That question stood in line with listings, 16 at a time and for up to 3 s, while its asker gave up after 500 ms and asked again. By that count, from about 700 nodes on every answer came too late.
 A question with no lists now passes that line, and nodes take turns to ask it.
 
 
+
+## Figures
+
+`bench/growth.py --nodes N` on an idle machine of 32 cores, with TLS and one disk for all. The time is that of `cairn up`, which launches the nodes one by one, and then waits for health. Each is one run.
+
+| Nodes | Seconds | CPU seconds | Connections |
+|---|---|---|---|
+| 125 | 1.9 | 18.5 | 5,100 |
+| 250 | 3.7 | 40 | 12,900 |
+| 500 | 8.2 | 107 | 32,200 |
+| 1,000, twice | 25.1; 28.1 | 390; 429 | 83,300; 91,500 |
+| The same nodes, started again | 13.7 | 264 | 42,300 |
+| `bench/job_buffer.py --hosts 1000`, until its command runs | 11.7 | 270, with its end | |
+
+So 1,000 nodes serve within 30 s. **But the CPU grows faster than N log N,** which allows 2.2 times for each doubling: it takes 2.1, 2.7 and 3.8. The rows of the first table were not measured apart.
+Part of that is a node's rest and `up`'s questions to all, both of which last longer in a longer start. The rest was not profiled.
+Among 1,000, a failover took 4.7 s and made 40,000 connections, whose source is not known. At rest, the busiest node uses half of a core.
 
 ## What still grows
 
