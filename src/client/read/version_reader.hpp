@@ -62,8 +62,8 @@ class VersionReader {
   const std::string name_;
   const TxnId txn_;
   const bool restart_;
-  std::atomic<int> common_guesses_;        ///< How many more short reads are taken for common ones.
-  std::atomic<bool> turns_stuck_ = false;  ///< Paused holders would otherwise delay every read.
+  std::atomic<std::int64_t> common_guesses_;  ///< How many more short reads are taken for common ones.
+  std::atomic<bool> turns_stuck_ = false;     ///< Paused holders would otherwise delay every read.
   SegmentReader segments_;
   const format::IndexReader index_;
   mutable ThreadLoops loops_;
