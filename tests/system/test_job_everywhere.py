@@ -1,6 +1,7 @@
 """`cairn job --leader`: one command line on every host, with no launcher."""
 
 import signal
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -56,11 +57,24 @@ def test_a_host_that_never_comes_is_left_out_and_a_stranger_is_refused(hosts: Ho
     started = [hosts.start_one(host, 3, script, "--timeout", "15s") for host in range(2)]
     hosts.await_ready(started)
     assert "CAIRN_JOB_SECRET" in hosts.start_one(2, 3, "echo ran", secret=SECRET[::-1]).finish(REFUSED).err
+    assert "has the archive" in hosts.start_one(2, 3, "echo ran", "--archive", "other").finish(REFUSED).err
     late = hosts.start_one(2, 3, "echo ran", "--timeout", "3s").finish(UNAVAILABLE)
     assert not late.text
     (hosts.jobs.dir / "go").touch()
     assert [one.finish().text for one in started] == ["c0,c1\n"] * 2
     assert "only 2 of 3 hosts" in "".join(one.err for one in started)
+
+
+def test_a_host_that_starts_again_before_the_rest_have_come_counts_once(hosts: Hosts) -> None:
+    script = "echo $CAIRN_HOSTS"
+    started = [hosts.start_one(0, 4, script)]
+    wait_for("the leader's folders", lambda: len(list(hosts.jobs.disk.iterdir())) == 2)
+    first_life = hosts.start_one(1, 4, script)
+    wait_for("its folders", lambda: len(list(hosts.jobs.disk.iterdir())) == 4)
+    time.sleep(1)  # It has most likely been heard by then.
+    first_life.kill()
+    started += [hosts.start_one(host, 4, script) for host in (1, 2, 3)]
+    assert [one.finish().text for one in started] == ["c0,c1,c2,c3\n"] * 4
 
 
 def test_after_a_hosts_death_all_others_start_again(hosts: Hosts) -> None:

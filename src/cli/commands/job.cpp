@@ -62,8 +62,12 @@ std::optional<Invitation> meeting_of(const Arguments& arguments, const Request& 
     fail(Errc::invalid, "--leader needs the same random text of at least {} bytes in ${} on every host",
          least_secret_bytes, secret_variable);
   }
-  return Invitation{secret, parse_address(*arguments.text("--leader")), request.fresh.tls, request.folder,
-                    request.interface};
+  return Invitation{.secret = secret,
+                    .leader = parse_address(*arguments.text("--leader")),
+                    .tls = request.fresh.tls,
+                    .folder = request.folder,
+                    .interface = request.interface,
+                    .archive = request.fresh.archive.url};
 }
 
 int run_job(const Arguments& arguments) {

@@ -63,6 +63,7 @@ class Agent {
         leader_(network_.connect(invitation_.leader,
                                  {.on_notice = [this](const net::Incoming&) { news_.release(); },
                                   .on_broken = [this](const Status&) { news_.release(); }})) {
+    state_.archive = invitation_.archive;
     if (const auto made = attempt([this] { make_offer(); }); !made.ok())
       state_.offer.trouble = made.failure().message;
   }
@@ -70,18 +71,20 @@ class Agent {
 
   /// The leader may have yet to start, or be that of the job before.
   void await_leader(Millis timeout, const std::stop_token& stop) {
+    bool dismissed = false;
     for (const Instant end = after(timeout);; std::this_thread::sleep_for(knock_period)) {
       auto orders = report();
       if (orders.ok() && !orders.value().leave) return;
       if (orders.ok()) dismiss();
+      dismissed |= orders.ok();
       const std::string leader = to_string(invitation_.leader);
       if (orders.code() == Errc::refused)
-        fail(Errc::refused, "the leader at {} refuses this host; check {} and --tls: {}", leader,
+        fail(Errc::refused, "the leader at {} refuses this host; check {}, --tls and --archive: {}", leader,
              secret_variable, orders.failure().message);
       if (Clock::now() < end && !stop.stop_requested()) continue;
       fail(Errc::unavailable, "the job's leader at {} {}", leader,
-           orders.ok() ? "has all its hosts, or has gone on without this one"
-                       : "does not answer: " + orders.failure().message);
+           dismissed ? "has all its hosts, or has gone on without this one"
+                     : "does not answer: " + orders.failure().message);
     }
   }
 

@@ -28,7 +28,7 @@ Crew::Crew(const Allocation& allocation, std::filesystem::path shared, Invitatio
   write_file_durably(shared_ / invitation_file, serial::encode(invitation));
 }
 
-Crew::Crew(const Invitation& invitation, std::uint32_t hosts) {
+Crew::Crew(const Invitation& invitation, std::uint32_t hosts) : archive_(invitation.archive) {
   launches_.emplace_back().hosts.resize(hosts);
   Invitation own = invitation;
   listen(own);
@@ -66,6 +66,8 @@ Crew::~Crew() {
 void Crew::hear(const std::shared_ptr<net::Peer>& peer, const net::Incoming& in,
                 const net::Respond& respond) {
   Beat beat = net::parse<Beat>(in);
+  if (beat.archive != archive_)
+    return respond(failure(Errc::refused, "its job has the archive {}", archive_));
   const std::lock_guard lock(mutex_);
   Launch& launch = launches_.at(beat.launch);
   const auto [entry, fresh] = members_.try_emplace(beat.agent);
@@ -146,8 +148,20 @@ void Crew::give_up(Launch& failed, bool try_again) {
 std::vector<Offer> Crew::await_all(Millis timeout, const std::function<void()>& check) {
   std::unique_lock lock(mutex_);
   Launch& all = launches_.front();
-  // Nothing has launched them together, so one that is late may well come.
-  for (const Instant end = after(timeout); all.agents.size() < all.hosts.size() && Clock::now() < end;) {
+  const auto has_died = [this](std::uint64_t agent) {
+    Member& member = members_.at(agent);
+    return member.orders.leave = member.state.left || is_dead(member);
+  };
+  const auto has_answered = [this](std::uint64_t agent) { return members_.at(agent).heard >= last_news_; };
+  Instant asked_about;
+  // Nothing has launched them together, so one that is late may well come, also in the place of a dead one.
+  for (const Instant end = after(timeout);;) {
+    std::erase_if(all.agents, has_died);
+    const bool full = all.agents.size() == all.hosts.size();
+    if ((full && std::ranges::all_of(all.agents, has_answered)) || Clock::now() >= end) break;
+    if (full && std::exchange(asked_about, last_news_) != last_news_) {
+      for (const std::uint64_t agent : all.agents) members_.at(agent).peer->notify(net::pack(Nudge{}));
+    }
     lock.unlock();
     std::this_thread::sleep_for(5ms);
     check();
@@ -164,6 +178,7 @@ std::vector<Offer> Crew::await_all(Millis timeout, const std::function<void()>& 
     return std::pair(name.size(), name);
   });
   std::vector<Offer> offers;
+  offers.reserve(chosen_.size());
   for (const std::uint64_t agent : chosen_) offers.push_back(members_.at(agent).state.offer);
   return offers;
 }

@@ -81,6 +81,7 @@ class Crew {
 
   const Allocation* const allocation_ = nullptr;
   const std::filesystem::path shared_;
+  const std::string archive_;  ///< See Invitation.
   std::mutex mutex_;
   std::deque<Launch> launches_;
   std::map<std::uint64_t, Member> members_;        ///< By agent.

@@ -32,6 +32,7 @@ struct Invitation {
   std::string interface;                         ///< If empty, that of the host's name.
   std::map<std::string, std::string> variables;  ///< What the nodes need of the job's environment.
   bool scheduled = false;
+  std::string archive;  ///< For a job that was started on every host, which must all name the same.
 };
 
 /// What a host has for the buffer.
@@ -82,6 +83,7 @@ struct Beat {
   bool left = false;                    ///< Its nodes and its folder are gone.
   bool has_cluster = false;
   CommandState command;
+  std::string archive;  ///< As in its invitation.
 };
 
 /// Tells an agent that it has new orders.
