@@ -107,17 +107,18 @@ class Links {
   void call_in_turn(NodeId node, const Request& request, std::size_t bytes, Wait wait, Callback<Buffer> done,
                     const Buffer& reply_place = {}, const std::stop_token& stop = {}) {
     channel(node, Lane::bulk_read);
-    inflow_->acquire(bytes, request.priority, [=, this](std::shared_ptr<net::Window::Turn> turn) {
-      if (stop.stop_requested()) return done(Status{Errc::unavailable, "it was cancelled"});
-      const auto end_turn = hold(std::move(turn));
-      call(
-          node, Lane::bulk_read, request, wait,
-          [=](Result<Buffer> result) {
-            end_turn();
-            done(std::move(result));
-          },
-          {}, reply_place, stop);
-    });
+    inflow_->acquire(bytes, request.priority,
+                     [=, this, done = std::move(done)](std::shared_ptr<net::Window::Turn> turn) {
+                       if (stop.stop_requested()) return done(Status{Errc::unavailable, "it was cancelled"});
+                       const auto end_turn = hold(std::move(turn));
+                       call(
+                           node, Lane::bulk_read, request, wait,
+                           [=](Result<Buffer> result) {
+                             end_turn();
+                             done(std::move(result));
+                           },
+                           {}, reply_place, stop);
+                     });
     poll_inflow();
   }
   template <class Request>

@@ -122,7 +122,9 @@ class Checkpoint {
           << "a failure domain got two shards";
       node.taken.push_back(node.line.front());
     }
-    if (node.taken.empty() || (node.worked += model_step) < shard_time * node.slowness) return;
+    if (node.taken.empty()) return;
+    node.worked += model_step;
+    if (node.worked < shard_time * node.slowness) return;
     node.worked = 0ms;
     const auto [flight, place] = node.taken.front();
     node.taken.pop_front();
