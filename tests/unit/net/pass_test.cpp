@@ -61,7 +61,7 @@ TEST(Passes, AnUrgentTurnComesBeforeItsClientsOthers) {
   const auto window = std::make_shared<Window>(1000);
   std::shared_ptr<Window::Turn> first;
   std::vector<int> order;
-  window->acquire(1000, Priority::checkpoint, [&](auto turn) { first = turn; });
+  window->acquire(1000, Priority::checkpoint, [&](auto turn) { first = std::move(turn); });
   for (int number = 0; number < 4; ++number) {
     window->acquire(
         1000, Priority::checkpoint, [&, number](const auto&) { order.push_back(number); }, Owner::none, false,
