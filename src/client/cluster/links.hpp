@@ -104,9 +104,8 @@ class Links {
 
   /// The same two for a reply of `bytes` that is a node's work, which first takes a turn on our own link.
   template <class Request>
-  void call_in_turn(NodeId node, const Request& request, std::size_t bytes, Wait wait,
-                    const Callback<Buffer>& done, const Buffer& reply_place = {},
-                    const std::stop_token& stop = {}) {
+  void call_in_turn(NodeId node, const Request& request, std::size_t bytes, Wait wait, Callback<Buffer> done,
+                    const Buffer& reply_place = {}, const std::stop_token& stop = {}) {
     channel(node, Lane::bulk_read);
     inflow_->acquire(bytes, request.priority,
                      [=, this, done = std::move(done)](std::shared_ptr<net::Window::Turn> turn) {
