@@ -5,6 +5,7 @@
 1. With 32,000 ranks on 250 hosts that each have a node, how far is the stall from what those machines need with no store?
 2. Is the difference work, a tail, or waiting? Which hosts are last, and why?
 3. What do this round's changes do to each of those?
+4. Does `cairn job` start on such hosts, and what does it cost when three of their nodes die at the peak, the coordinator among them?
 
 Sixteen machines rehearse the scripts, and give the yardstick for one host. Thirty-two, the fewest with more than one group, then show whether detours end the tail of hosts that lack CPU, which one machine cannot starve apart from its kernel.
 
