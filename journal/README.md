@@ -62,8 +62,11 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [repair-rate](repair-rate.md): Repair went from half of the surviving links' rate to 70%.
 - [rejected-uploads](rejected-uploads.md): A drain whose uploads are rejected gives way to repair.
 - [slow-nodes](slow-nodes.md): A node finds out that it is slow, and work goes around it.
-- [shares](shares.md): Slower nodes get smaller shares, so that all end together.
-- [stragglers](stragglers.md): Large checkpoints and restarts stop waiting for a node that is briefly late.
+- [shares](shares.md): Slower nodes get smaller shares, so that all end together. Superseded by detours.
+- [stragglers](stragglers.md): Large checkpoints and restarts stop waiting for a node that is briefly late. Superseded by detours and restarts-follow-the-sum.
+- [detours](detours.md): A late shard goes to a spare, and a node takes only what it can soon store.
+- [detours-tested](detours-tested.md): What a tester (a model) tried on detours.
+- [dying-nodes](dying-nodes.md): The roofline of the repair that a commit waits for, and the two queues that it stood in.
 - [disk-path](disk-path.md): Shards go to recycled files by direct I/O, with masked headers in place of a log.
 - [node-ingest](node-ingest.md): A node went from taking in 4.1 GB/s to 9.7, which is half of the goal.
 - [monitoring](monitoring.md): A version's record keeps its times, so that a slow checkpoint can be explained later.
@@ -82,7 +85,11 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [failed-reads](failed-reads.md): Any failed read of a pack holds its version in the buffer until the pack is sound.
 - [drain-phases](drain-phases.md): Each version's drain has one phase.
 - [study-data-path](study-data-path.md): What limits the loop, a cell's read and one node, and what throw-away patches gained.
-- [drain-order](drain-order.md): A backlog drains its oldest version first.
+- [drain-order](drain-order.md): A backlog drains its oldest version first. Its rule for the next version is superseded by full-archive.
+- [full-archive](full-archive.md): A drain that is behind goes first, versions follow without a gap, and readers get a share.
+- [full-archive-tested](full-archive-tested.md): What a tester (a model) tried on read-backs and the readers' share.
+- [skipping](skipping.md): A rule skips the versions that the archive has no time for.
+- [creep](creep.md): What grew with a run's versions, and what still does.
 - [overtaking](overtaking.md): A version that cannot be read lets later ones be persisted.
 - [distant-drain](distant-drain.md): Many streamed uploads keep a distant archive busy.
 - [distant-restart](distant-restart.md): Nodes fetch ahead of a restart, and take memory only when bytes arrive.
@@ -102,13 +109,16 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 
 ## Writing and reading fast
 
-- [writer-cpu](writer-cpu.md): A writer compresses harder only with time in which it would wait.
+- [writer-cpu](writer-cpu.md): A writer compresses harder only with time in which it would wait. Its rule is superseded by effort.
+- [effort](effort.md): The effort of compression follows measured rates.
 - [spool](spool.md): Compressed frames wait on the compute host's disk while the solver goes on.
 - [device-memory](device-memory.md): GPU memory is reached through a few large calls of one copy function.
 - [loops-of-gets](loops-of-gets.md): Loops of gets are read ahead, by two kinds of pattern.
 - [shares-of-small-blocks](shares-of-small-blocks.md): Nodes cut small blocks out of their frames, as smaller frames failed.
 - [cells-and-series](cells-and-series.md): A cell no longer fetches its whole frame, and many versions are read at once.
 - [cell-reads](cell-reads.md): A cell read during a checkpoint on one shared disk missed its goal of 10 ms.
+- [restarts-follow-the-sum](restarts-follow-the-sum.md): Why races alone cannot spare a weak node, and the wait in the map.
+- [common-keys](common-keys.md): Bytes that every rank wants are fetched once for each host.
 - [one-machine](one-machine.md): Tuning on one machine gave large buffers one arena, and a faster copy.
 
 ## The network and security
@@ -127,9 +137,15 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 
 - [lab-run](lab-run.md): With 8,000 writers on 64 nodes, packets cost more than metadata.
 - [many-ranks](many-ranks.md): A rank's fixed cost is the cost of waiting.
-- [first-version](first-version.md): A first version touches little more memory than its segment needs.
+- [first-version](first-version.md): What a first version costs, and the warm-up that moves it out of the stall.
 - [failover-under-load](failover-under-load.md): Retries must fall as load rises.
 - [many-nodes](many-nodes.md): With hundreds of nodes, the coordinator's count of packets is what grows.
+- [where-the-time-goes](where-the-time-goes.md): The main job on 16, 32 and 250 hosts: its limit, its phases and its last hosts.
+- [busy-is-not-dead](busy-is-not-dead.md): A silent peer is awaited by the lag that it reports, and not by its kernel's acknowledgements alone.
+- [index-hubs](index-hubs.md): How the index and a first commit avoid the square of the nodes.
+- [idle-nodes](idle-nodes.md): One stock of threads for a node's pools, one timer for its watchers, and what still wakes it.
+- [sparse-start](sparse-start.md): A start asks a few neighbours; the guards that this keeps, and a collapse at 1,000 nodes.
+- [sparse-start-tested](sparse-start-tested.md): What a tester (a model) tried on that start.
 - [study-scale](study-scale.md): Detours, busy peers and a sparse start, as throw-away patches showed them.
 - [restart-at-scale](restart-at-scale.md): The ranks of a crowded host restart through shared connections.
 - [metadata-scale](metadata-scale.md): Homes compress, merge and spill their writers' keys.
@@ -149,6 +165,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [exec-watchers](exec-watchers.md): A thread in each rank commits what has ended, and a late write amends it. Superseded by exec-proofs.
 - [exec-real-programs](exec-real-programs.md): Real programs killed at random under `cairn exec`, and generated ones against 0.6.0.
 - [exec-proofs](exec-proofs.md): `cairn exec` commits only in a call that all writers are in, and gives back what it does not save.
+- [exec-early-end](exec-early-end.md): What follows the first commit must repeat the first checkpoint, and why that needs names and clocks.
+- [losses-tested](losses-tested.md): What a tester (a model) tried on live holders, hidden restores and an early `--end`.
 - [leads-exec](leads-exec.md): What became of the suspicions about `cairn exec`, and how its tests bear pauses.
 - [exec-in-background](exec-in-background.md): With a spool, `cairn exec` commits in the background.
 
@@ -204,6 +222,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [figures-machines](figures-machines.md): Earlier runs on separate machines, with up to 8,000 ranks on 64 nodes.
 - [figures-local](figures-local.md): Earlier runs on one machine, where fixed costs weigh more.
 - [figures-peers](figures-peers.md): Earlier comparisons with other stores, on the same bytes and disk.
+- [own-hosts](own-hosts.md): Beside SCR on a job's own hosts, where both directions of each link are full.
 - [figures-interfaces](figures-interfaces.md): What each language and `cairn save` cost beside C++.
 - [figures-scale](figures-scale.md): How metadata grows with keys, versions, writers and nodes.
 - [cost-of-0.6](cost-of-0.6.md): The fixes leave the main job's stall as it was, and lengthen that of `exec` a little.

@@ -57,3 +57,71 @@ So the tail is 40 to 60% of a later stall. Before it, the cores are idle for nea
 - One weak home made 49 ranges of indexes be built again, and 55 shares of repair fail. That is most of the long commits.
 
 So the order of work is: write around slow nodes, never take a busy node for a dead one, and connect before the first checkpoint. Less work for each byte comes after those.
+
+## On 32 hosts, as detours came
+
+These machines were worse: four or five lost 40 to 60% of their CPU time. The builds ran in this order on the same ones, one job each. Their floor was not measured.
+
+| Seconds | First stall | Later ones | Their CPU limit | Cores idle for nodes | Restart |
+|---|---|---|---|---|---|
+| 0830dd1 | 19.7 | 12.5, 15.3, 9.2, 8.3 | 3.4 to 4.9 | 41 to 44% | 7.1 |
+| The same, and three more hosts lose 75% | 19.8 | 9.0, 8.3, 9.2, 12.5 | | | |
+| Detours, busy peers and the warm-up (19d70be) | 17.1 | 11.0, 13.2, 11.9, 6.5 | 3.1 to 4.4 | 39 to 50% | 10.9 |
+| The same, and three more lose 75% | 16.4 | 21.5, 12.4, 9.5, 15.6 | | | |
+| A node asks only for what it can soon store (81aa76b), and the new `auto` effort | 10.8 | 6.4, 6.3, 6.1, 5.7 | 3.9 to 4.7 | 6 to 9% | 9.8 |
+| The same with `--effort fast`, and no warm-up | 11.3 | 5.5, 5.2, 6.4, 6.1 | 2.9 to 3.2 | 28 to 40% | 10.4 |
+
+**Detours alone gained nothing.** The weakest node took only 0.14 to 0.43 of the mean bytes, yet every host waited for it: it had asked for seconds' worth of shards, which could then no longer go elsewhere. The next row's limit ended that.
+The slower restarts were [a fault of the warm-up](first-version.md#warming-up), since mended.
+
+## After the round's first changes: 481d2c5
+
+On another set of 250 hosts, under `cairn job --leader`, which served 3.7 s after its first launch. The ranks met, and computed for 8 s. 0830dd1 followed on the same machines, as a site's cluster and with no meeting.
+The drain had 40 MB/s. This set was slower than the first: **its floor took 17.3 s to write and 20.4 to read,** in one run. Each build ran one job, so the figures are not a range.
+
+| Seconds: half of the hosts; 90%; the last | Stall | CPU limit | All its ranks have begun | Its node has 97% | Its ranks have finished | The commit |
+|---|---|---|---|---|---|---|
+| 0830dd1, the first version | 36.3 | 14.4 | 7.5; 9.0; 14.3 | 11.5; 16.2; 34.2 | 19.4; 23.8; 29.8 | 6.4 |
+| The second | 25.7 | 7.3 | 2.1; 2.4; 4.4 | 5.2; 7.3; 25.7 | 13.2; 15.8; 24.5 | 1.2 |
+| The third | 24.8 | 8.7 | 0.9; 1.0; 1.6 | 4.9; 7.9; 24.8 | 9.3; 11.8; 21.7 | 3.0 |
+| **481d2c5,** the first version | **26.3** | 7.3 | 0.3; 0.6; 1.8 | 7.7; 9.7; 25.3 | 15.3; 16.0; 25.6 | 0.73 |
+| The second | **11.1** | 6.0 | 0.3; 0.4; 0.7 | 6.7; 6.8; 11.1 | 6.2; 7.1; 9.6 | 1.5 |
+| The third | **10.4** | 5.2 | 0.4; 0.4; 0.7 | 5.7; 5.8; 8.3 | 5.5; 6.1; 9.6 | 0.77 |
+| The fourth | **9.1** | 5.3 | 0.2; 0.2; 0.5 | 5.6; 5.7; 8.1 | 5.6; 6.6; 8.4 | 0.70 |
+| Its restart | **11.8** | 6.2 | 2.1; 2.1; 2.9 | 10.8; 11.3; 11.6 | 10.5; 10.9; 11.8 | |
+
+| The cores, until 90% of the hosts had finished | Ranks | Node | Tunnel | Stolen | Idle: for the disk | For the coordinator | For nodes | Finished |
+|---|---|---|---|---|---|---|---|---|
+| 0830dd1, the third version | 22% | 9% | 11% | 8% | 1% | 1% | 35% | 12% |
+| 481d2c5, the first | 20% | 6% | 10% | 7% | 1% | 1% | 51% | 4% |
+| The third | 54% | 7% | 11% | 11% | 0% | 3% | 5% | 9% |
+| Its restart | 35% | 8% | 9% | 7% | 0% | 16% | 21% | 4% |
+
+A cell during a checkpoint took 11 ms, and 235 for the slowest 1%. No byte was wrong, no node was called down, and there was no failover.
+
+**Later stalls are 0.5 to 0.65 of the floor, and 1.7 to 2.0 times the CPU limit.** They changed in kind: the hosts now compute. The drain was behind, so `auto` chose the hard codec, and sent 550 MB a host in place of 810.
+That codec raises the CPU limit too, and also made 2.3 million index entries in place of 0.5. The run cannot say how much of the gain is the codec's.
+
+| Last in | Host | Why |
+|---|---|---|
+| The first version | One that lost 53% of its CPU. A node that lost 57% stored its last bytes as late | A slower machine. But half of all hosts waited until 15 s, though the median node was done at 7.7 |
+| The second, and the restart | The benchmark's leader, with 1.5 times the mean CPU time | More work, or a slower processor |
+| The third | The same as in the first, losing 43%. Its node took 0.13 of the mean bytes | A slower machine compresses its own ranks' bytes late |
+| The fourth | One with cores 55% busy, 8% stolen and the mean work | Not explained |
+
+**Two more jobs did not end,** both with `--effort fast`.
+
+- One stalled for 17.0 s at first. In its second version a weak host lost the benchmark's own connection, which ended the job. That version was then 16 s old, and its index had failed three times on one silent node.
+- In the other, the nodes of three hosts were killed 22 to 24 s into a first version, the coordinator among them. A new one served within half a second. But repair found too few shards, and the ranks had no verdict when the job's 140 s were over.
+  A rehearsal on 16 hosts hung likewise. [The rule that aborts such a version](dying-nodes.md) came after this build, and has not run on real machines. Nor do we know why three nodes of 250 were too many: shards that had been left out are the suspect.
+
+## What stands in the way
+
+| Gap | Measured | Next |
+|---|---|---|
+| A first version, and perhaps any with the fast codec | Cores idle 51%, and the median host ends at twice the median node's time | Trace what those ranks wait for. A node's limit needs traffic to learn from |
+| A weak host's own ranks | The last 2 to 3.5 s of a later stall | Let a host that is behind compress less, and give its node nothing |
+| The commit | 0.7 to 1.5 s, where the goal is 0.15 | The index has five times the entries with the hard codec, and one silent node fails a build |
+| A weak node in a repair | 634 shares failed as one node did not say what it holds | Go on without its answer |
+| A restart's meeting | 2.1 s of 11.8, with idle cores | Not traced |
+| The work itself | Ranks use 54% of the cores | The codec, and [the cost of a byte](study-data-path.md) |

@@ -1,0 +1,43 @@
+# Beside SCR, on a job's own hosts
+
+**Problem.** A job's buffer should stall for 0.65 of SCR's time with XOR, and lose half of it in the background. Every capped benchmark had its ranks on an uncapped hub, so only one direction of each link was ever full.
+
+`bench/peers/own_hosts.sh` puts two ranks and a node on each of 16 capped hosts, and runs SCR 3.1.0 and Cairn in turn on 1 GB of the mesh, in memory. SCR has sets of 16, no flush and no TLS, and survives one host; Cairn has TLS and two parity shards.
+
+**The roofline.** With XOR, as many bytes leave a host as it holds. Cairn sends 15/16 of 1.18 times the compressed bytes: 0.74 of SCR's with the fast codec, and 0.50 with the hard one.
+
+## Before detours
+
+One round, with links of 12.5 MB/s, where the raw bytes need 5.0 s. The machine had a load of 100.
+
+| | Stall, s | Time that a rank loses |
+|---|---|---|
+| SCR with XOR | 6.2 | 6.2 |
+| Cairn (0830dd1), a first version | **7.8** | 7.8 |
+| The same, in the background | 8.2 | 1.0 |
+
+So Cairn used half of its links. A node's window grew by half in each round while its senders were busy elsewhere, to 8 MB on a link that queues 1.5. It then lost packets and fell to under 1 MB, and every rank waited for that node.
+
+## What was tried
+
+Single jobs on links of 25 MB/s, at real-time priority on the busy machine. The stored bytes need 1.65 s, and 1.8 with spare slots.
+
+| Trial | Later stalls, s | Restart |
+|---|---|---|
+| Before detours | 2.9, 3.5 | 2.4, 2.6 |
+| CUBIC in place of BBR | 5.2 | 2.7 |
+| The hosts' queues let marked packets pass | 3.1 | 2.5 |
+| And a node's `go` passes its host's shards | 2.7 | 2.4 |
+| A least window of 1 MB for each client | 2.9 | 2.7 |
+| A least window of 3 MB for the link | 2.3 | 2.2 |
+| Detours | 2.5 to 2.6 | 2.6 |
+| **And a window grows only to 250 ms of its rate** | 2.35 to 2.5 | 2.5 |
+| And it shrinks only while its link carries 85% of its best | 2.2 to 2.4 | 2.4, 2.5 |
+| The same, but it does not grow meanwhile | 2.3 to 2.4 | 2.3 |
+| In its place, never under 100 ms of its rate | 2.2 | 2.4 |
+| In its place, a least window of 3 MB; of 6 | 2.1 to 2.2; 2.0 to 2.1 | 2.1; 2.2 |
+
+The bold row is today's. Large fixed windows gain up to 15% more, but would overrun a site's switch, where senders are never busy elsewhere. The rule of a full link gains 4 to 8%, which is near the noise, and was not tried on a site's links.
+[Its patch](own-hosts.patch) has the switches. **Wrong guesses:** that BBR held the flows back, and that the delay of `go` in its own host's queue was the cause. `fq_codel`, which most real hosts have, could not be tried.
+
+The comparison with SCR has not been repeated since detours and the new effort, nor run with uneven ranks (`UNEVEN=50`).
