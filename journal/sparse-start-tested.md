@@ -12,7 +12,7 @@ A tester (a model) who had not written them ran twelve new cases once each, on o
 | A host that dies and is started again while the job gathers | **It counted twice.** The job began on four of five hosts, and turned the fifth away |
 | A host with another `--archive` | **It joined without a word,** and its data went to the leader's |
 
-A host that was turned away also reported, at its timeout, that the leader did not answer.
+A host that was turned away also reported, at its timeout, that the leader did not answer. All three have since been fixed.
 
 The changed tests of host limits are as strict as before: their counts follow the lower number of threads.
 
