@@ -102,7 +102,7 @@ def main(args: argparse.Namespace, folder: Path) -> None:
             healthy = min(job.seconds(step) for _ in range(args.healthy_runs))
             print(f"{step}, healthy: {healthy:.1f} s", flush=True)
             for fault in args.faults:
-                took = job.seconds(step, fault, 0.35 * healthy)
+                took = job.seconds(step, fault, args.at * healthy)
                 print(f"{step}, {fault}: {took:.1f} s, {took / healthy:.2f} times", flush=True)
         assert not cluster.crashes()
 
@@ -113,6 +113,7 @@ if __name__ == "__main__":
     parser.add_argument("--faults", nargs="*", choices=("killed", "paused", *SICKNESSES), default=SICKNESSES)
     parser.add_argument("--coordinator", action="store_true", help="it is the one that falls sick")
     parser.add_argument("--sick", type=int, default=1, help="how many nodes do")
+    parser.add_argument("--at", type=float, default=0.35, help="when, as a part of the healthy time")
     parser.add_argument("--cure-after", type=float, default=60, help="seconds into a step")
     parser.add_argument("--healthy-runs", type=int, default=1)
     parser.add_argument("--nodes", type=int, default=12)
