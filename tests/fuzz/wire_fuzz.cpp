@@ -46,9 +46,24 @@ void check_message(Message message, std::string_view source, bool trusted) {
   require(encode_header(header) == header_bytes, "a header encodes to the bytes that it came from");
   require(message.paced == (header.priority != Priority::small_read),
           "a message is paced as its header says");
-  require(!message.paced || (may_be_paced(message.kind) && !content.body.empty()), "only bulk is paced");
+  require(!message.paced || (may_be_paced(message.kind) && content.body.empty() == message.passed),
+          "only bulk is paced");
+
+  std::string rest(source.substr(sizeof header_bytes));
+  if (header.offer != Offer::firm) {
+    const std::size_t last = rest.find_first_not_of(static_cast<char>(Mark::alive), header.head_bytes);
+    require(rest.at(last) == static_cast<char>(message.passed ? Mark::pass : Mark::body),
+            "an offer ends as its mark says");
+    rest.erase(header.head_bytes, last + 1 - header.head_bytes);
+  }
+  require(header.offer != Offer::firm || !message.passed, "only an offer is passed");
+  if (message.passed) header.body_bytes = 0;
   header.priority = Priority::small_read;
-  require(again == std::string(text_of(encode_header(header))).append(source.substr(sizeof header_bytes)),
+  header.offer = Offer::firm;
+  // Each process gives its own lag.
+  std::memcpy(header_bytes.data(), again.data(), sizeof header_bytes);
+  header.lag = parse_header(header_bytes, trusted).lag;
+  require(again == std::string(text_of(encode_header(header))).append(rest),
           "a message encodes to the bytes that it came from");
 }
 
