@@ -55,7 +55,8 @@ void CommonReads::serve(const ReadCommon& request, const net::Call<ReadCommon>& 
 }
 
 // The holder and each relay send about as many copies, if there are as many hosts as nodes.
-void CommonReads::fetch(const ReadCommon& request, const std::stop_token& stop, Callback<Buffer> done) {
+void CommonReads::fetch(const ReadCommon& request, const std::stop_token& stop,
+                        const Callback<Buffer>& done) {
   const NodeId holder = request.holder;
   const auto relays = static_cast<std::uint32_t>(std::ceil(std::sqrt(links_.size())));
   const protocol::ReadShard plain{request.read.id, request.read.offset, request.read.length,

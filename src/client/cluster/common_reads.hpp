@@ -38,7 +38,7 @@ class CommonReads : public std::enable_shared_from_this<CommonReads> {
   using LoadName = std::pair<Place, bool>;
   struct Load;
 
-  void fetch(const protocol::ReadCommon& request, const std::stop_token& stop, Callback<Buffer> done);
+  void fetch(const protocol::ReadCommon& request, const std::stop_token& stop, const Callback<Buffer>& done);
   void leave(const LoadName& name, const std::shared_ptr<Load>& load);
   void end(const LoadName& name, const std::shared_ptr<Load>& load, Result<Buffer> bytes,
            const Budget::Share& memory);

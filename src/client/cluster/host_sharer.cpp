@@ -31,7 +31,7 @@ std::shared_ptr<net::Channel> HostSharer::channel_to_rank() {
              {.on_message = std::bind_front(&net::Router::route, router)}, {});
 }
 
-void HostSharer::call(NodeId holder, protocol::ReadShard read, Wait wait, Callback<Buffer> done,
+void HostSharer::call(NodeId holder, protocol::ReadShard read, Wait wait, const Callback<Buffer>& done,
                       const Buffer& reply_place, const std::stop_token& stop) {
   Links& links = session_.links;
   const Lane lane = lane_for(read.priority);

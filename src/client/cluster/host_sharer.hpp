@@ -19,7 +19,7 @@ class HostSharer : public std::enable_shared_from_this<HostSharer> {
   /// How many copies of so many bytes a node should send before their readers come here.
   std::uint8_t most_copies(std::size_t bytes) const;
   /// Like Links::call to the holder, which it asks itself if the sharer fails.
-  void call(NodeId holder, protocol::ReadShard read, Wait wait, Callback<Buffer> done,
+  void call(NodeId holder, protocol::ReadShard read, Wait wait, const Callback<Buffer>& done,
             const Buffer& reply_place, const std::stop_token& stop);
 
  private:
