@@ -71,7 +71,11 @@ def test_a_sample_opens_whole_in_every_way(stored: Cluster) -> None:
 
     # The archive lacks the unpersisted version, and only the catalog has the aborted one, the rule and the
     # credential.
+    counted = (stored.dir / "archive" / "counters").exists()
     stored.up()
+    if counted:
+        # It stopped in an outage of the archive, and these hosts have no witness of that.
+        stored.run("recover", "--disks", "current")
     # Releases up to 0.3.0 refuse a folder with this file. They would count a rule's steps as IDs.
     assert len(list(stored.dir.glob("node-*/shards/format-4"))) == 4
     assert [(entry["state"], entry["buffered"]) for entry in stored.json("ls", "blocks")] == [
