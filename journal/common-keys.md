@@ -44,3 +44,8 @@ A node checks a shared read's rights like any other's, before it looks in its me
 - A sharer remembers 16 to 24 MB for 5 s. A rank that comes later than that, as in a crowded host's later turns, causes another copy.
 - A paused rank that shares costs its host 5 s. If it exits, the others each fetch their own.
 - Evicted bytes and index pages come once for each node, and so once for each rank on a host that has none.
+
+## A tester
+
+A tester (a model) who had not written it ran eight seeded restarts on 6 to 18 nodes, with 5 to 24 ranks and 3 kB to 30 MB in common. As each began, one or three ranks were paused for 3 s, and a node for 4.
+All ended within 4.8 s with no wrong byte, as did the restarts from the archive that followed. It did not check whether a paused rank was the one that shared. It only read the check of credentials, and tried neither hosts with nodes nor slow links.

@@ -115,6 +115,22 @@ That codec raises the CPU limit too, and also made 2.3 million index entries in 
 - In the other, the nodes of three hosts were killed 22 to 24 s into a first version, the coordinator among them. A new one served within half a second. But repair found too few shards, and the ranks had no verdict when the job's 140 s were over.
   A rehearsal on 16 hosts hung likewise. [The rule that aborts such a version](dying-nodes.md) came after this build, and has not run on real machines. Nor do we know why three nodes of 250 were too many: shards that had been left out are the suspect.
 
+## On one idle machine
+
+Three runs each of `bench/job.sh`, in turn, on 32 cores with the mesh. The capped links had `LINK=25000000 BYTES=2GB READ_RATE=20`.
+
+| | First stall, s | Later ones | Restart | A cell's p99, ms | Ratio | The ranks' CPU, s | A tiny version, ms |
+|---|---|---|---|---|---|---|---|
+| Capped links: 0830dd1 | 3.81 to 4.10 | 3.22 to 3.62 | 3.23 to 3.59 | 152 to 200 | 1.8 | 13 to 14 | 9.0 to 9.9 |
+| d6ed7b6 | 3.12 to 3.16 | 3.09 to 3.17 | 2.86 to 2.93 | **175 to 306** | 2.17 | 17 | 9.2 to 10.0 |
+| One disk: 0830dd1 | 1.19 to 1.25 | 1.16 to 1.71 | 0.84 to 0.97 | 18 to 36 | 1.7 to 1.8 | 19 to 23 | 12.5 to 12.7 |
+| d6ed7b6 | 1.13 to 1.22 | 1.12 to 1.24 | 0.78 to 0.92 | 16 to 19 | 1.8 | 21 to 22 | **12.4 to 15.3** |
+
+On capped links the stored bytes and their parity need 2.72 s, so the stall is 1.15 of its limit. The cells' tail is no better, and a tiny version on disk may be slower.
+
+`bench/shifting_nodes.py --versions 5` slows three of 32 links to a quarter, others in each version. 0.6.0 took 23.5 s, 30.4 at worst, and 5.4 with none slow. With d6ed7b6 and three seeds, **the median of twelve later stalls was 6.7 s, and the worst 10.0.**
+That is 1.23 and 1.85 of 0.6.0's healthy stall. The three stalls over 9 s had no cause traced. The restarts, with no slow link, took 5.5, 6.2 and 11.7 s; nor is the last explained.
+
 ## What stands in the way
 
 | Gap | Measured | Next |
