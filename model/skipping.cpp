@@ -119,8 +119,9 @@ class Skipping {
   bool with(Rule rule) const { return (removed_ >> static_cast<int>(rule) & 1) == 0; }
 
   static int newest_fit(const Records& records, int below, bool any = false) {
-    while (--below >= 0 && !(records[below].readable() && (any || !records[below].unfit))) continue;
-    return below;
+    int at = below - 1;
+    while (at >= 0 && !(records[at].readable() && (any || !records[at].unfit))) --at;
+    return at;
   }
 
   void save(State& s, int v, Record record, uint8_t effects = 0) const {

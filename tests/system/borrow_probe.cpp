@@ -13,7 +13,8 @@
 
 namespace {
 
-constexpr std::size_t bytes = std::size_t{3} << 20;
+// Less than one segment among nine nodes, so that no shard leaves before the commit.
+constexpr std::size_t bytes = std::size_t{2560} << 10;
 
 std::vector<std::uint64_t> noise(std::uint64_t seed) {
   std::vector<std::uint64_t> words(bytes / 8);

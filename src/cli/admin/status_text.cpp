@@ -78,7 +78,7 @@ std::string exposure_text(const Exposure& exposure) {
 
 std::string survival_text(const ClusterStatus& status) {
   if (status.survives.empty()) return "NOT assured until the problems above are mended";
-  const std::string always = "the loss of any one " + printable(status.survives);
+  std::string always = "the loss of any one " + printable(status.survives);
   if (status.parity <= Protection::least_parity) return always;
   return fmt::format("{}; versions with parity {}, of any {} nodes", always, status.parity, status.parity);
 }

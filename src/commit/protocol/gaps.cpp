@@ -28,7 +28,8 @@ std::vector<Gap> choose_gaps(const ClusterMap& map, const format::SegmentRef& se
                holders.size() > 1 && std::ranges::count_if(group, is_held) > 1};
   };
   const auto add_own = [&](bool second) {
-    for (std::uint8_t index = 0; index < segment.placement.shards(); ++index) {
+    const auto shards = static_cast<std::uint8_t>(segment.placement.shards());
+    for (std::uint8_t index = 0; index < shards; ++index) {
       const auto gap = lacks(index) ? in_own_slot(index) : std::nullopt;
       if (gap && gap->borrowed == second && (mend != Mend::margin || !has_margin(found))) add(*gap);
     }

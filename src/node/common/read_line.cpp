@@ -52,6 +52,7 @@ commit::ReadWait ReadLine::wait(std::uint64_t sent, Instant now) {
   if (sent_.size() < 2) return {};
   // Those who are excused count no more than the next.
   std::vector<std::size_t> shares;
+  shares.reserve(bytes_.size());
   for (const auto& [client, bytes] : bytes_) shares.push_back(bytes);
   std::ranges::sort(shares, std::greater());
   std::fill_n(shares.begin(), busy_clients - 1, shares[busy_clients - 1]);

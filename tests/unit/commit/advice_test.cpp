@@ -174,7 +174,7 @@ TEST_F(Advising, ReadersGetAnEighthOfADrainThatIsBehind) {
   drain_for(3s, 32 * MiB);
   EXPECT_EQ(rig.ask(query::MayEvict{}).readers_bytes_per_s, 0U);
   commit(2, limit / 8, limit / 8);
-  EXPECT_NEAR(rig.ask(query::MayEvict{}).readers_bytes_per_s, 4 * MiB / Rig::nodes, 100 * KiB);
+  EXPECT_NEAR(rig.ask(query::MayEvict{}).readers_bytes_per_s, 4.0 * MiB / Rig::nodes, 100 * KiB);
   drain_for(15s, 0);
   EXPECT_EQ(rig.ask(query::MayEvict{}).readers_bytes_per_s, 0U) << "a drain that stands still needs no share";
 }

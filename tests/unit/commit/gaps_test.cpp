@@ -24,7 +24,8 @@ struct Case {
       map.nodes[map.groups[0][random() % map.groups[0].size()].front()].up = false;
     std::vector<std::uint32_t> spares = map.spare_slots(segment);
     found = {segment.placement};
-    for (std::uint8_t index = 0; index < segment.placement.shards(); ++index) {
+    const auto shards = static_cast<std::uint8_t>(segment.placement.shards());
+    for (std::uint8_t index = 0; index < shards; ++index) {
       std::uint8_t slot = segment.slot_of(index);
       if (detours && !spares.empty() && random() % 8 == 0) {
         slot = spares.back();

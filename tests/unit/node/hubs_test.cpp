@@ -9,6 +9,7 @@ namespace {
 
 std::vector<commit::KeySource> all_of(std::size_t nodes) {
   std::vector<commit::KeySource> sources;
+  sources.reserve(nodes);
   for (NodeId node = 0; node < nodes; ++node) sources.push_back({node, {node}});
   return sources;
 }

@@ -15,7 +15,6 @@ namespace cairn::node {
 namespace {
 
 using archive::log_name;
-using archive::Patience;
 
 class Publishing : public testing::Test {
  protected:
