@@ -13,8 +13,8 @@
 
 namespace {
 
-// Less than one segment among nine nodes, so that no shard leaves before the commit.
-constexpr std::size_t bytes = std::size_t{2560} << 10;
+// Less than one segment among seven nodes, so that no shard leaves before the commit.
+constexpr std::size_t bytes = std::size_t{2} << 20;
 
 std::vector<std::uint64_t> noise(std::uint64_t seed) {
   std::vector<std::uint64_t> words(bytes / 8);

@@ -8,11 +8,18 @@ from faults.cluster import Cluster, Command, wait_for
 from support import NOT_FOUND, KiB, Start, file_sizes, members, newest, put, shard_files
 
 NODES = 9  # The last four are no members of the catalog, so it serves while they are paused.
+FULL_WIDTH = 7  # The most nodes among which a stripe leaves no spare slot.
 
 
 @pytest.fixture
 def cluster(start: Start) -> Cluster:
     return start("--nodes", NODES, "--capacity", "256MiB", "--tls", "always")
+
+
+@pytest.fixture
+def no_spares(start: Start) -> Cluster:
+    """Each of its nodes gets a shard of each large segment."""
+    return start("--nodes", FULL_WIDTH, "--capacity", "256MiB", "--tls", "always")
 
 
 def tell(probe: Command, *orders: str) -> str:
@@ -49,7 +56,7 @@ def three_shards_sent(cluster: Cluster, *orders: str,
     """Gives the orders when three members hold their shards of version 2. The other nodes stay paused.
 
     Until then the catalog has no majority, so no map shows the pause and the one segment is not placed anew.
-    The last three nodes stay paused for as long as `staying` does.
+    Three of those stay paused for as long as `staying` does.
     """
     def await_shard(node: int) -> None:
         wait_for("its shard", lambda: sum(file_sizes(shard_files(cluster, node)).values()) > 256 * KiB)
@@ -60,11 +67,12 @@ def three_shards_sent(cluster: Cluster, *orders: str,
     assert tell(probe, "lend") == "done"
     coordinator = cluster.coordinator()
     pair = [node for node in members(cluster) if node != coordinator][:2]
+    others = sorted(set(range(FULL_WIDTH)) - {coordinator, *pair})
     with contextlib.ExitStack() as coordinator_paused:
         coordinator_paused.enter_context(cluster.paused(coordinator))
         if staying:
-            staying.enter_context(cluster.paused(*range(NODES - 3, NODES)))
-        with cluster.paused(*set(range(NODES - 3 if staying else NODES)) - {coordinator, *pair}):
+            staying.enter_context(cluster.paused(*others[-3:]))
+        with cluster.paused(*(others[:-3] if staying else others)):
             assert tell(probe, "start") == "done"
             for node in pair:
                 await_shard(node)
@@ -81,15 +89,15 @@ def test_a_change_before_the_memory_is_read_is_named_and_saves_nothing(shared: C
     shared.run("newest", run, code=NOT_FOUND)
 
 
-def test_a_change_while_shards_are_sent_is_not_saved(cluster: Cluster) -> None:
-    with three_shards_sent(cluster, "change") as probe:
+def test_a_change_while_shards_are_sent_is_not_saved(no_spares: Cluster) -> None:
+    with three_shards_sent(no_spares, "change") as probe:
         pass
     assert tell(probe, "wait", "check") == "done"
 
 
-def test_changed_memory_is_not_placed_anew(cluster: Cluster) -> None:
+def test_changed_memory_is_not_placed_anew(no_spares: Cluster) -> None:
     with contextlib.ExitStack() as still_paused:
-        with three_shards_sent(cluster, "change", staying=still_paused) as probe:
+        with three_shards_sent(no_spares, "change", staying=still_paused) as probe:
             pass
         assert tell(probe, "wait", "check") == "done"
 
