@@ -81,10 +81,11 @@ The readers' changes stay. The turns may not explain all of the first table's di
 
 | Change | In the study, p99 from 138 ms to |
 |---|---|
-| A reader fetches a frame that spans two shards itself, in one pass in place of three | 103 |
 | A node allows 8 ms of queue, but only for 2 s after a small read. Its window still holds 25 ms of the rate | 87 |
 | Index pages are fetched ahead: eight for each read so far, up to 64 | 84, with all of them and all connections at `open` |
 | The marks are a setting, and `MARKS=on` gives `bench/job.sh` queues that heed them | 28 |
+
+A reader that fetches a frame which spans two shards itself, in one pass in place of three, gave 103 in the study. We built that and took it out again: a cell then cost up to 450 kB in place of under one, and the p99 was no better.
 
 A node also accepts the default marks, so a client with an older file keeps its express thread. Connections are still opened from the third read on, four at a time: at `open`, each `cairn get` would shake hands with every node.
 
