@@ -40,4 +40,13 @@ Single jobs on links of 25 MB/s, at real-time priority on the busy machine. The 
 The bold row is today's. Large fixed windows gain up to 15% more, but would overrun a site's switch, where senders are never busy elsewhere. The rule of a full link gains 4 to 8%, which is near the noise, and was not tried on a site's links.
 [Its patch](own-hosts.patch) has the switches. **Wrong guesses:** that BBR held the flows back, and that the delay of `go` in its own host's queue was the cause. `fq_codel`, which most real hosts have, could not be tried.
 
-The comparison with SCR has not been repeated since detours and the new effort, nor run with uneven ranks (`UNEVEN=50`).
+## With detours and the new effort
+
+66fd2a1, in three rounds on the same links of 12.5 MB/s, at a load of 10 to 20. Each figure of Cairn's is a job's first version, with no warm-up.
+
+| Seconds | SCR's stall | Cairn's | Over SCR's; the goal is 0.65 | Lost in the background; the goal is half of SCR's stall |
+|---|---|---|---|---|
+| Even ranks | 5.88, 5.86, 5.83 | 4.37, 4.17, 4.09 | **0.70 to 0.74** | 0.24, 0.25, 0.24 |
+| Ranks up to 50% from the mean (`UNEVEN=50`) | 8.49, 8.41, 8.50 | 4.95, 4.64, 5.29 | 0.55 to 0.62 | 0.27, 0.29; the third was cut off |
+
+Cairn's bytes need 2.8 s, so it still uses only two thirds of its links. The time lost is the blocked time and the library's CPU time, with no solver beside it.

@@ -126,7 +126,7 @@ Three runs each of `bench/job.sh`, in turn, on 32 cores with the mesh. The cappe
 | One disk: 0830dd1 | 1.19 to 1.25 | 1.16 to 1.71 | 0.84 to 0.97 | 18 to 36 | 1.7 to 1.8 | 19 to 23 | 12.5 to 12.7 |
 | d6ed7b6 | 1.13 to 1.22 | 1.12 to 1.24 | 0.78 to 0.92 | 16 to 19 | 1.8 | 21 to 22 | **12.4 to 15.3** |
 
-On capped links the stored bytes and their parity need 2.72 s, so the stall is 1.15 of its limit. The cells' tail is no better, and a tiny version on disk may be slower.
+On capped links the stored bytes and their parity need 2.72 s, so the stall is 1.15 of its limit. The cells' tail is no better, and a tiny version on disk may be slower. That build still had readers fetch [spanning frames](cell-reads.md#on-capped-links) themselves.
 
 `bench/shifting_nodes.py --versions 5` slows three of 32 links to a quarter, others in each version. 0.6.0 took 23.5 s, 30.4 at worst, and 5.4 with none slow. With d6ed7b6 and three seeds, **the median of twelve later stalls was 6.7 s, and the worst 10.0.**
 That is 1.23 and 1.85 of 0.6.0's healthy stall. The three stalls over 9 s had no cause traced. The restarts, with no slow link, took 5.5, 6.2 and 11.7 s; nor is the last explained.
