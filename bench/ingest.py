@@ -1,7 +1,8 @@
 #!/usr/bin/python3
-"""Measures what nodes take in, in turn with bench/floor.cpp, on local clusters that it starts and removes.
+"""Measures what nodes take in, and what a byte costs, on local clusters that it starts and removes.
 
-journal/figures-local.md explains the figures.
+bench/floor.cpp and bench/roof.cpp give the limits. journal/figures-local.md and cost-of-a-byte.md explain the
+figures, of which those of CPU are seconds for a GB.
 """
 
 import argparse
@@ -67,6 +68,11 @@ def checkpoint(options: argparse.Namespace, tls: str) -> Figures:
     return {"stall_s": job["stall_s"]["median"], "node_cpu": cpu_s / received * 1e9}
 
 
+def both_ways(output: str) -> Figures:
+    return {f"{way}_{name}": value for way, figures in json.loads(output).items()
+            for name, value in figures.items()}
+
+
 def one_node(options: argparse.Namespace, tls: str, stand_in: bool = False) -> Figures:
     """The node has cores of its own, and the sender the rest. The three other nodes are idle."""
     cores = sorted(os.sched_getaffinity(0))
@@ -85,10 +91,26 @@ def one_node(options: argparse.Namespace, tls: str, stand_in: bool = False) -> F
         with on_cores(own):
             cluster.run("env", *preload, options.build / "bin/cairn", "up", cluster.folder)
         pid = (cluster.folder / "node-0.pid").read_text().strip()
-        job = json.loads(cluster.run(options.build / "bin/replay_bench", config, pid,
-                                     "--bytes", options.bytes, "--threads", len(rest),
-                                     *(["--ends-only"] if stand_in else [])))
-    return {f"{way}_{name}": value for way, figures in job.items() for name, value in figures.items()}
+        return both_ways(cluster.run(options.build / "bin/replay_bench", config, pid,
+                                     "--bytes", options.bytes, "--shard", options.shard,
+                                     "--threads", len(rest), *(["--ends-only"] if stand_in else [])))
+
+
+def roof(options: argparse.Namespace) -> Figures:
+    return both_ways(subprocess.check_output(
+        [options.build / "bin/roof_bench", f"--bytes={options.bytes}", f"--shard={options.shard}",
+         f"--cores={options.cores}"], text=True))
+
+
+def small_ranks(options: argparse.Namespace, effort: str) -> Figures:
+    """The main job as a crowded host has it, with 8 MB for each rank. The CPU time is the ranks' own."""
+    with started(options, options.nodes, "always") as cluster, cluster.drain_held():
+        job = cluster.bench("--no-readers", "--no-archive", "--no-read-back", "--effort", effort,
+                            "--data", options.data, "--restart-ranks", options.ranks,
+                            size=8_000_000 * options.ranks, versions=6)
+    gb = job["bytes"] / 1e9
+    return {"first_cpu": job["client_cpu_s"]["each"][0] / gb, "write_cpu": job["client_cpu_s"]["median"] / gb,
+            "restart_cpu": job["restart_cpu_s"] / gb, "ratio": job["compression_ratio"]}
 
 
 PARTS: dict[str, Callable[[argparse.Namespace], Figures]] = {
@@ -99,6 +121,9 @@ PARTS: dict[str, Callable[[argparse.Namespace], Figures]] = {
     "one-tls": lambda options: one_node(options, "always"),
     "fast-plain": lambda options: one_node(options, "off", stand_in=True),
     "fast-tls": lambda options: one_node(options, "always", stand_in=True),
+    "roof": roof,
+    "ranks-fast": lambda options: small_ranks(options, "fast"),
+    "ranks-best": lambda options: small_ranks(options, "best"),
 }
 
 
@@ -111,6 +136,8 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=32)
     parser.add_argument("--cores", type=int, default=12, help="of the node that is measured alone")
     parser.add_argument("--bytes", type=int, default=2 << 30, help="in one version")
+    parser.add_argument("--shard", type=int, default=494 << 10, help="its bytes; large ranks send 1 MiB")
+    parser.add_argument("--data", default="field", help="of the small ranks, as for `cairn bench`")
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()
     if unknown := set(options.parts) - set(PARTS):

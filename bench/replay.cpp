@@ -16,7 +16,6 @@
 namespace cairn {
 namespace {
 
-constexpr std::uint32_t shard_bytes = 494 * KiB;  // As writers make them of random bytes.
 constexpr std::uint32_t puts_per_drained = 10;
 constexpr std::size_t drain_connections = 16;
 constexpr Millis timeout = 60s;
@@ -26,6 +25,7 @@ struct Options {
   pid_t pid = 0;
   std::size_t connections = 2000;
   std::size_t bytes = 8 * GiB;
+  std::uint32_t shard_bytes = 494 * KiB;  ///< As small ranks make them of random bytes.
   unsigned threads = 16;
   bool ends_only = false;
 };
@@ -40,7 +40,8 @@ class Replay {
  public:
   explicit Replay(const Options& options)
       : config_(load_cluster_config(options.config)),
-        compared_bytes_(options.ends_only ? KiB : shard_bytes / 2),
+        shard_bytes_(options.shard_bytes),
+        compared_bytes_(options.ends_only ? KiB : shard_bytes_ / 2),
         ranks_(config_.for_clients().secret, options.threads, config_.tls),
         nodes_(config_.secret, 2, config_.tls) {
     require(clock_getcpuclockid(options.pid, &node_clock_) == 0, "the node's process exists");
@@ -67,7 +68,7 @@ class Replay {
     }
     for (const auto& one : ends) one.wait();
     while (draining_ > 0) std::this_thread::sleep_for(1ms);
-    const double gb = (end - first) * (shard_bytes / 1e9);
+    const double gb = (end - first) * (shard_bytes_ / 1e9);
     return fmt::format(R"({{"gb_s": {}, "node_cpu": {}, "sender_cpu": {}}})",
                        gb / std::chrono::duration<double>(Clock::now() - began).count(),
                        (seconds_on(node_clock_) - node_s) / gb,
@@ -98,7 +99,7 @@ class Replay {
   }
 
   void read(net::Channel& channel, std::uint32_t shard, Priority priority, std::function<void()> next) {
-    net::call(channel, protocol::ReadShard{.id = id_of(shard), .length = shard_bytes, .priority = priority},
+    net::call(channel, protocol::ReadShard{.id = id_of(shard), .length = shard_bytes_, .priority = priority},
               timeout, [this, shard, next = std::move(next)](Result<Buffer> got) {
                 require(ends_of(got.value()) == ends_of(bytes_of(shard)),
                         "a shard comes back as it was sent");
@@ -107,7 +108,7 @@ class Replay {
   }
 
   std::pair<std::string_view, std::string_view> ends_of(ByteView shard) const {
-    require(shard.size() == shard_bytes, "a shard comes back whole");
+    require(shard.size() == shard_bytes_, "a shard comes back whole");
     return {text_of(shard.first(compared_bytes_)), text_of(shard.last(compared_bytes_))};
   }
 
@@ -119,12 +120,13 @@ class Replay {
   }
 
   format::ShardId id_of(std::uint32_t shard) const { return {{{.txn = txn_, .number = shard}}}; }
-  Buffer bytes_of(std::uint32_t shard) const { return data_.slice(shard % shard_bytes, shard_bytes); }
+  Buffer bytes_of(std::uint32_t shard) const { return data_.slice(shard % shard_bytes_, shard_bytes_); }
 
   const ClusterConfig config_;
+  const std::uint32_t shard_bytes_;
   const std::size_t compared_bytes_;         ///< At each end of a shard.
   const TxnId txn_{~std::uint64_t{0} >> 1};  ///< Later than any that the catalog could call ended.
-  const Buffer data_ = Buffer::allocate(std::size_t{2} * shard_bytes);
+  const Buffer data_ = Buffer::allocate(std::size_t{2} * shard_bytes_);
   clockid_t node_clock_{};
   std::atomic<std::size_t> draining_ = 0;
   net::Network ranks_;
@@ -144,13 +146,14 @@ int main(int argc, char** argv) try {
   app.add_option("pid", options.pid, "The process of node 0")->required();
   app.add_option("--connections", options.connections)->check(CLI::PositiveNumber);
   app.add_option("--bytes", options.bytes);
+  app.add_option("--shard", options.shard_bytes, "Its bytes")->check(CLI::Range(256 << 10, 2 << 20));
   app.add_option("--threads", options.threads, "Of the sender");
   app.add_flag("--ends-only", options.ends_only, "Compare only what bench/fast_disk.cpp keeps of a shard");
   CLI11_PARSE(app, argc, argv);
 
   Replay replay(options);
   const std::uint32_t first = options.connections;
-  const std::uint32_t end = first + cairn::divide_up(options.bytes, cairn::shard_bytes);
+  const std::uint32_t end = first + cairn::divide_up(options.bytes, options.shard_bytes);
   replay.time(&Replay::put, 0, first);  // The handshakes, and the node's first use of its memory.
   const std::string in = replay.time(&Replay::put, first, end);
   fmt::print("{{\"in\": {}, \"out\": {}}}\n", in, replay.time(&Replay::get, first, end));
