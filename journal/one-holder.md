@@ -73,8 +73,9 @@ A node gives its cluster's name before the client has proved anything, and TLS h
 Any one node is enough, serving or not, since its disks may hold what was acknowledged. The successor's own nodes are left out by address, and under another spelling by the random ID of their process.
 
 What is left has no sign. The holder changes no byte of the archive, and no answer comes from its addresses, which is just what a cluster that has burnt down gives. To refuse there would end all recovery on new hosts.
-A paused holder does leave a sign, as a tester (a model) showed: all its ports accept the connection and stay silent. It is replaced all the same, on the owner's word that it accepts the loss.
-That is a choice, and no proof. To refuse would let a hung host, or a suspended job that its user cannot end, hold the archive for good, and would need a further flag.
+A paused holder does leave a sign, as a tester (a model) showed: all its ports accept the connection and stay silent. At first it was replaced all the same, on the owner's word that it accepts the loss, so that no hung host could hold the archive for good.
+That was wrong: every job of a chain gives that word, and schedulers suspend jobs. Now such ports refuse the successor, and `--even-if-paused` is the way past a host that nobody can end.
+Silence proves no name, so it takes half of the ports. With one, by our count, MPI's idle listeners on 64 reused hosts of 128 ranks would stop three chains in ten, if all drew from 28,000 ports.
 The counter's list is as old as its last write, so a holder that has moved all its nodes during the outage is not found, nor one that has never written a counter.
 
 ## Figures

@@ -7,8 +7,8 @@
 namespace cairn::net {
 namespace {
 
-struct Greetings {
-  std::map<Address, Caller> answers;  ///< Only for the loop's thread, while that runs.
+/// Its results are only for the loop's thread, while that runs.
+struct Greetings : Greeted {
   std::atomic<std::size_t> ended = 0;
 };
 
@@ -40,7 +40,9 @@ class Greeter final : public Connection {
     fail(Errc::unavailable, "the caller only asked who serves here");
   }
   bool on_tick() override {
-    if (age() >= wait_) close({Errc::unavailable, "no answer"});
+    if (age() < wait_) return true;
+    if (attached() && !greetings_.answers.contains(address_)) greetings_.silent.insert(address_);
+    close({Errc::unavailable, "no answer"});
     return true;
   }
   void on_ended(const Status&) override { ++greetings_.ended; }
@@ -58,8 +60,8 @@ class Greeter final : public Connection {
 
 }  // namespace
 
-std::map<Address, Caller> greet(const std::set<Address>& addresses, std::string_view node_key, Millis wait,
-                                const std::stop_token& stop) {
+Greeted greet(const std::set<Address>& addresses, std::string_view node_key, Millis wait,
+              const std::stop_token& stop) {
   const auto identity = std::make_shared<const Identity>(empty_credential(node_key), Tls::always);
   Greetings greetings;
   Loops loops(1);
@@ -70,7 +72,7 @@ std::map<Address, Caller> greet(const std::set<Address>& addresses, std::string_
   while (greetings.ended < addresses.size() && sleep_for(10ms, stop)) continue;
   loops.stop();
   check_stop(stop);
-  return std::move(greetings.answers);
+  return {std::move(greetings.answers), std::move(greetings.silent)};
 }
 
 }  // namespace cairn::net

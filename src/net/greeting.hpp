@@ -10,9 +10,15 @@
 
 namespace cairn::net {
 
-/// Has the servers that have proved within `wait` that they have the key whose public half this is. One of
-/// another protocol version has no name. Any other listener gets nothing but the start of a TLS handshake.
-std::map<Address, Caller> greet(const std::set<Address>& addresses, std::string_view node_key, Millis wait,
-                                const std::stop_token& stop);
+struct Greeted {
+  /// The servers that have proved that they have the key. One of another protocol version has no name.
+  std::map<Address, Caller> answers;
+  /// The ports that took the connection and then said nothing, as a paused process's do.
+  std::set<Address> silent;
+};
+
+/// `node_key` is the public half. Any other listener gets nothing but the start of a TLS handshake.
+Greeted greet(const std::set<Address>& addresses, std::string_view node_key, Millis wait,
+              const std::stop_token& stop);
 
 }  // namespace cairn::net

@@ -192,6 +192,21 @@ def test_a_second_job_is_refused_by_name_or_waits(jobs: Jobs) -> None:
     assert second.finish().err == ""
 
 
+def test_a_chain_does_not_replace_a_suspended_job(jobs: Jobs) -> None:
+    old = jobs.start(f"{HOLD_DRAIN}; {saves(1)}; {WAIT}; {saves(2)}")
+    jobs.await_file("ready", old)
+    paused = jobs.processes()
+    jobs.signal(signal.SIGSTOP)
+    said = jobs.run("touch ran", "--accept-loss", code=REFUSED).err
+    assert "looks paused" in said and not (jobs.dir / "ran").exists()
+    for process in paused:
+        os.kill(process, signal.SIGCONT)
+    free_drain(jobs)
+    (jobs.dir / "go").touch()
+    old.finish()
+    assert jobs.run(resume(2)).err == "" and list(jobs.versions()) == [1, 2]
+
+
 def test_a_paused_job_that_has_lost_its_archive_commits_nothing(jobs: Jobs) -> None:
     old = jobs.start(f"{saves(1)}; cairn persist sim 1; {WAIT}; "
                      "cairn put sim 2 k=v1 --timeout 3s || touch refused")
@@ -200,7 +215,7 @@ def test_a_paused_job_that_has_lost_its_archive_commits_nothing(jobs: Jobs) -> N
     jobs.signal(signal.SIGSTOP)
     config = Path(jobs.await_file("ready", old).strip())
     saved = config.read_bytes()
-    jobs.run(f"{resume(1)}; {saves(2)}", "--accept-loss")
+    jobs.run(f"{resume(1)}; {saves(2)}", "--accept-loss", "--even-if-paused")
     config.parent.mkdir()
     config.write_bytes(saved)
     config.chmod(0o600)

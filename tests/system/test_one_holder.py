@@ -42,7 +42,7 @@ def test_a_cluster_that_was_paused_through_a_recovery_acknowledges_nothing(start
     with old.paused(*NODES):
         began = time.monotonic()
         new = start(*SMALL, "--archive", tmp_path / "archive")
-        new.run("recover", "--yes")
+        new.run("recover", "--yes", "--even-if-paused")
         put(new, "r", 2, 2 * KiB)
         # They are waiting when the nodes wake. The archive's log has nothing yet of their runs.
         late = [start_put(old, run, 2, KiB, "--timeout", "20s") for run in ("r", "a", "b")]
@@ -124,6 +124,32 @@ def test_a_holder_that_cannot_write_its_archive_is_not_replaced(start: Start, tm
     old.up()
     old.run("persist", "r", 2)
     check(old, "r", 2, KiB)
+
+
+@pytest.mark.parametrize("dead", [0, 2])
+def test_a_paused_holder_is_not_replaced_and_loses_nothing(start: Start, tmp_path: Path, dead: int) -> None:
+    archive = tmp_path / "archive"
+    old = with_one_version(start, archive)
+    behind_a_mount(old, archive, "--bind", archive)
+    put(old, "r", 2, KiB)
+    new = start(*SMALL, "--archive", archive)
+    with old.paused(*NODES[dead:]):
+        old.kill(*NODES[:dead])
+        said = new.run("recover", "--yes", code=REFUSED).err
+    assert f"looks paused: {len(NODES) - dead} of its ports" in said and "--even-if-paused" in said
+    old.kill(*NODES[dead:])
+    old.up()
+    old.run("persist", "r", 2)
+    check(old, "r", 2, KiB)
+
+
+def test_one_silent_port_of_a_dead_holder_stops_no_recovery(start: Start, tmp_path: Path) -> None:
+    old = with_one_version(start, tmp_path / "archive")
+    with old.paused(0):
+        old.kill(1, 2, 3)
+        new = start(*SMALL, "--archive", tmp_path / "archive")
+        new.run("recover", "--yes")
+    check(new, "r", 1, KiB)
 
 
 def test_another_cluster_at_the_holders_addresses_stops_no_recovery(start: Start, tmp_path: Path) -> None:

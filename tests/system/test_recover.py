@@ -80,7 +80,7 @@ def test_an_old_cluster_that_is_still_alive_cannot_damage_the_archive(start: Sta
     archive = mount.rename(tmp_path / "archive")
     new = start(*flags, archive)
     with old.paused(*range(4)):
-        new.run("recover", "--yes")
+        new.run("recover", "--yes", "--even-if-paused")
     put(new, "r", 2, 2 * MiB)
     new.run("persist", "r", 2)
     new.run("evict", "r", 2)

@@ -37,6 +37,7 @@ Request request_of(const Arguments& arguments) {
                   .interface = arguments.text("--interface").value_or("")};
   request.terms = {.holder = request.allocation.name(),
                    .accepts_loss = arguments.has("--accept-loss"),
+                   .even_if_paused = arguments.has("--even-if-paused"),
                    .wait = arguments.duration("--wait").value_or(0ms),
                    .timeout = arguments.duration("--timeout", 1s).value_or(60s)};
   if (request.wishes.buffer_hosts == 0U) fail(Errc::invalid, "--buffer-hosts must be at least 1");
@@ -132,6 +133,7 @@ Command job_command() {
                {"--buffer-hosts N", "Run nodes on only so many of them [all]"},
                {"--interface NAME", "The network to use, such as ib0 [that of each host's name]"},
                {"--accept-loss", "Go on even if the last job did not end cleanly"},
+               {"--even-if-paused", "With --accept-loss, also replace a job that looks suspended"},
                {"--wait TIME", "For another job on the archive to end [0s]"},
                {"--retries N", "Start the command again after a host's death, so many times [0]"},
                {"--signal NAME", "Send it, such as USR1, in time for one more checkpoint"},

@@ -91,7 +91,7 @@ JobBuffer::JobBuffer(Request request, const Signals& signals, std::unique_ptr<Cr
   if (claim_.follows_loss()) {
     // The log has kept the places of versions that later ones had passed.
     const client::Patience patience{request_.terms.timeout};
-    client::recover(*session_, patience, crew_->roll().gone);
+    client::recover(*session_, patience, {.stopped = crew_->roll().gone});
     client::confirm_report(*session_, patience);
   }
   write_file_durably(client_file(), to_toml(config.for_clients()));

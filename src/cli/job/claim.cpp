@@ -71,18 +71,20 @@ void Claim::take(const Terms& terms, const archive::Patience& patience) {
       fail(Errc::refused,
            "{} has had all the jobs that it can number. It can still be read; go on in a new one",
            place_.url);
-    bool judging = false;
+    enum class Step : std::uint8_t { racing, asking, judging } step = Step::racing;
     const auto taken = attempt([&] {
       archive::take_over(*archive_, counter_.incarnation, patience, [&](const auto& last) {
-        node::demand_holder_is_gone(last, {}, patience.stop);
-        judging = true;
+        step = Step::asking;
+        node::demand_holder_is_gone(last, {}, terms.even_if_paused, patience.stop);
+        step = Step::judging;
         judge(terms, patience);
-        judging = false;
+        step = Step::racing;
       });
     });
     if (taken.ok()) return;
-    if (judging || taken.code() != Errc::refused) raise(taken.failure());
+    if (step == Step::judging || taken.code() != Errc::refused) raise(taken.failure());
     if (await_end(terms, began, patience)) continue;
+    if (step == Step::asking) raise(taken.failure());
     const auto holder = archive::latest_counter(*archive_, patience);
     fail(Errc::refused, "{} is in use by {}, and one job has an archive at a time. {}", place_.url,
          holder ? printable(holder->name) : "another job",

@@ -11,6 +11,7 @@ struct Terms {
   std::string holder;  ///< See JobConfig.
   bool brief = false;  ///< It is for one command between jobs, so others wait for it.
   bool accepts_loss = false;
+  bool even_if_paused = false;
   Millis wait{0};  ///< For another job to end.
   Millis timeout{0};
 };

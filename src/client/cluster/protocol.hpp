@@ -208,9 +208,10 @@ struct Recover {
     again,  ///< Never replaces the catalog, and fails with Aborted if none serves.
   };
   Try which = Try::probe;
-  std::set<NodeId> stopped;  ///< Silent nodes that are known not to be running.
-  bool disks_gone = false;   ///< What failed or unreadable disks may have counts as lost.
-  bool trial = false;        ///< If the archive is a copy, its original is left alone.
+  std::set<NodeId> stopped;     ///< Silent nodes that are known not to be running.
+  bool disks_gone = false;      ///< What failed or unreadable disks may have counts as lost.
+  bool trial = false;           ///< If the archive is a copy, its original is left alone.
+  bool even_if_paused = false;  ///< A holder of the archive that looks paused is replaced.
 };
 
 /// Has the node write the records of a closed catalog to the archive, for the next job.

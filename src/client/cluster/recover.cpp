@@ -39,16 +39,15 @@ void confirm_report(Session& session, const Patience& patience) {
   (void)attempt([&] { return session.ask(commit::query::GoOn{.reported = true}, patience); });
 }
 
-RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped,
-                      bool disks_gone, bool trial) {
+RecoverReport recover(Session& session, const Patience& patience, protocol::Recover request) {
   session.require_cluster("recovering");
   Links& links = session.links;
   Retry retry(patience);
-  require_disks(links, retry, disks_gone);
+  require_disks(links, retry, request.disks_gone);
   // The old catalog may serve between two tries, so only the first may replace it.
   for (Status first;;) {
     using Try = protocol::Recover::Try;
-    const protocol::Recover request{first.ok() ? Try::first : Try::again, stopped, disks_gone, trial};
+    request.which = first.ok() ? Try::first : Try::again;
     // A try ends with its connection, so each has its own.
     auto reply =
         await(links.start(first_to_answer(links, retry), Lane::single, request, {Millis::max(), 2s}));

@@ -5,6 +5,7 @@
 
 #include <set>
 
+#include "client/cluster/protocol.hpp"
 #include "client/cluster/session.hpp"
 
 namespace cairn::client {
@@ -19,10 +20,8 @@ struct RequireDisks {
 /// The operator's word to every node that waits on a blank folder. It does not wait for them.
 void admit_blank_folders(Links& links);
 
-/// `stopped` are silent nodes that the administrator knows not to be running. `disks_gone` says that the
-/// disks which nodes miss will not return. A `trial` on a copy of an archive leaves the original alone.
-RecoverReport recover(Session& session, const Patience& patience, const std::set<NodeId>& stopped = {},
-                      bool disks_gone = false, bool trial = false);
+/// The request has the administrator's words. Its `which` is ignored.
+RecoverReport recover(Session& session, const Patience& patience, protocol::Recover request = {});
 /// Call it once the user has the report. Until then, each recovery repeats it.
 void confirm_report(Session& session, const Patience& patience);
 

@@ -8,8 +8,9 @@
 namespace cairn::node {
 
 /// Throws Refused if a node of the counter's cluster answers, unless it is at one of the successor's `own`
-/// addresses, under any name.
+/// addresses, under any name. So it does if half of them look paused, unless the user has said
+/// `even_if_paused`.
 void demand_holder_is_gone(const std::optional<archive::Counter>& counter, const std::set<Address>& own,
-                           const std::stop_token& stop);
+                           bool even_if_paused, const std::stop_token& stop);
 
 }  // namespace cairn::node

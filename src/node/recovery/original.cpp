@@ -81,11 +81,12 @@ void Original::explain(const std::function<void()>& step) const {
   }
 }
 
-void Original::wait(Millis least, const std::set<Address>& own, const archive::Patience& patience) const {
+void Original::wait(Millis least, const std::set<Address>& own, bool even_if_paused,
+                    const archive::Patience& patience) const {
   if (!takeover_) return;
   explain([&] {
     takeover_->wait(least, patience);
-    demand_holder_is_gone(takeover_->counter(), own, patience.stop);
+    demand_holder_is_gone(takeover_->counter(), own, even_if_paused, patience.stop);
   });
 }
 

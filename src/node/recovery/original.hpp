@@ -23,7 +23,8 @@ class Original {
   Original& operator=(const Original&) = delete;
 
   /// As archive::Takeover's. The wait ends with demand_holder_is_gone.
-  void wait(Millis least, const std::set<Address>& own, const archive::Patience& patience) const;
+  void wait(Millis least, const std::set<Address>& own, bool even_if_paused,
+            const archive::Patience& patience) const;
   void win(const archive::Patience& patience);
   /// What the user must know of it, if there is one.
   const std::string& report() const { return report_; }

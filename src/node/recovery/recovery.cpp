@@ -169,9 +169,12 @@ bool Recoveries::decide(Incarnation next, const protocol::Recover& request, cons
     Vigil own([&](const std::stop_token& end) {
       takeover.wait(waits_.veto, {.stop = end});
       if (!request.trial)
-        original.explain([&] { demand_holder_is_gone(takeover.counter(), addresses, end); });
+        original.explain(
+            [&] { demand_holder_is_gone(takeover.counter(), addresses, request.even_if_paused, end); });
     });
-    Vigil other([&](const std::stop_token& end) { original.wait(waits_.veto, addresses, {.stop = end}); });
+    Vigil other([&](const std::stop_token& end) {
+      original.wait(waits_.veto, addresses, request.even_if_paused, {.stop = end});
+    });
     // A claim may be void because this cluster's own catalog is back, which is no failure.
     if (!is_lost([&] { return own.has_ended() && other.has_ended(); }, stop)) return false;
     other.conclude(), own.conclude();
