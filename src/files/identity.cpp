@@ -1,5 +1,8 @@
 #include "files/identity.hpp"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include "base/result.hpp"
 #include "base/text.hpp"
 #include "base/units.hpp"
@@ -15,6 +18,14 @@ Version open_identified(const Run& run, const std::string& identity) {
   if (identity_of(version) == identity) return version;
   fail(Errc::refused, "version {} of run {} has been written anew meanwhile; run the command again",
        version.id(), quote(run.name()));
+}
+
+// The device's number is left out, as each host of a network file system has its own.
+std::uint64_t folder_number(const std::string& path) {
+  struct statx about{};
+  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &about) != 0) return 0;
+  const auto born = static_cast<std::uint64_t>(about.stx_btime.tv_sec) << 32 | about.stx_btime.tv_nsec;
+  return born ^ (about.stx_ino * 0x9e3779b97f4a7c15);
 }
 
 }  // namespace cairn::files

@@ -66,11 +66,40 @@ def test_a_restore_counts_for_all_processes_above_it(shared: Cluster, run: str, 
                                                      form: str) -> None:
     folder = write(tmp_path / "state", {"x": b"x"})
     save = f"cairn save {run} next {folder}"
-    old, new = (form.format(f"cairn restore {run} {version} {folder}") for version in (1, "restart"))
+    # Another folder, so that only the processes tie it to the save.
+    old, new = (form.format(f"cairn restore {run} {version} {tmp_path}/input") for version in (1, "restart"))
     assert "versions 1 and 2" in script(shared, tmp_path, f"{save}; {save}; {old}; {save}", REFUSED).err
     # A save outdates it, and so does a restore that begins anew.
     script(shared, tmp_path, f"""{new}; {save}; {new}; {save}; {save}
                                  {old}; cairn restore {run} restart {folder} --take-over; {save}
+                                 {old}; {save} --from 1 --history branch; {save}""")
+    assert [entry["parent"] for entry in shared.json("ls", run)] == [None, 1, 2, 3, 4, 5, 1, 7]
+
+
+# No process ties these to their script.
+HIDDEN = ["unshare -rpf --mount-proc {}", "unshare -rpf --mount-proc bash -c 'ls; {}; exit'",
+          "{} --job elsewhere",
+          "rm -f done; (bash -c 'sleep 0.2; {}; touch done' &); until [ -e done ]; do sleep 0.1; done"]
+
+
+@pytest.mark.parametrize("form", HIDDEN)
+def test_a_restore_counts_for_the_next_save_of_its_folder(shared: Cluster, run: str, tmp_path: Path,
+                                                          form: str) -> None:
+    write(tmp_path / "state", {"x": b"x"})
+    (tmp_path / "link").symlink_to("state")
+    save = f"cairn save {run} next state"
+    old, new, plot, look = (form.format(f"cairn restore {run} {what}")
+                            for what in ("1 link", "restart link", "1 plot", "1 link --look"))
+    said = script(shared, tmp_path, f"cd {tmp_path}; {save}; {save}; {old}; {save}", REFUSED).err
+    assert "versions 1 and 2" in said
+    # It blesses no save.
+    said = script(shared, tmp_path, f"cd {tmp_path}; {new}; {save}", REFUSED).err
+    assert "neither saved nor read" in said
+    script(shared, tmp_path, f"""cd {tmp_path}; cairn restore {run} restart input
+                                 {plot}; {look}; {save}
+                                 {old}; {new}; {save}
+                                 {old}; cairn restore {run} restart input --take-over; {save}
+                                 {old}; rm -r state; cp -r input state; {save}
                                  {old}; {save} --from 1 --history branch; {save}""")
     assert [entry["parent"] for entry in shared.json("ls", run)] == [None, 1, 2, 3, 4, 5, 1, 7]
 
@@ -87,7 +116,7 @@ def test_an_own_id_hides_no_restore_beside_it(shared: Cluster, run: str, tmp_pat
                                               restores: str, saves: str) -> None:
     folder = write(tmp_path / "state", {"x": b"x"})
     first, second, third, fourth = (saves.format(f"cairn save {run} {id} {folder}") for id in range(1, 5))
-    old = restores.format(f"cairn restore {run} 1 {folder}")
+    old = restores.format(f"cairn restore {run} 1 {tmp_path}/input")
     assert "started beside it" in script(shared, tmp_path, f"{first}; {second}; {old}; {third}", REFUSED).err
     script(shared, tmp_path, f"cairn save {run} 3 {folder} --history trust; {fourth}")
 

@@ -45,6 +45,19 @@ std::vector<Reads> reads_below(const Ledger::Run& run, const std::string& origin
   return below;
 }
 
+Reads of_folder(std::uint64_t folder) {
+  const std::string origin = fmt::format("{}{:016x}", folder_mark, folder);
+  return {.job = origin, .origin = origin};
+}
+
+void forget_folders_before(Ledger& ledger, const std::string& name, std::uint64_t order) {
+  std::vector<Reads> old;
+  std::ranges::copy_if(
+      ledger.run(name).reads | std::views::values, std::back_inserter(old),
+      [&](const Reads& reads) { return reads.origin.starts_with(folder_mark) && reads.order < order; });
+  for (const Reads& reads : old) ledger.drop(name, reads);
+}
+
 const Record* record_in(const Ledger& ledger, const std::string& run, TxnId txn) {
   const Record* record = ledger.find(txn);
   return record != nullptr && record->run == run ? record : nullptr;
@@ -177,6 +190,15 @@ std::set<const Record*> taken_by_relatives(const Ledger& ledger, const Report& r
   return taken;
 }
 
+std::set<const Record*> taken_into_folder(const Ledger& ledger, const Report& report) {
+  std::set<const Record*> taken;
+  if (report.folder == 0) return taken;
+  for (const Reads& reads : reads_of(ledger.run(report.run), of_folder(report.folder))) {
+    for (const TxnId txn : reads.taken | std::views::keys) taken.insert(record_in(ledger, report.run, txn));
+  }
+  return taken;
+}
+
 bool knows_job(const Ledger& ledger, const std::string& name, const std::string& origin) {
   const Report job{.run = name, .origin = origin};
   return !reads_of(ledger.run(name), job).empty() || !reads_below(ledger.run(name), origin).empty() ||
@@ -196,6 +218,13 @@ void note_read(Ledger& ledger, const query::DidRead& read, const std::string& us
   if (read.meeting != 0 && !whole) return;
 
   const Ledger::Run& run = ledger.run(read.run);
+  if (read.as == restart) forget_folders_before(ledger, read.run, UINT64_MAX);
+  if (read.folder != 0) {
+    Reads filled = of_folder(read.folder);
+    filled.taken[read.txn] = ledger.last_order();
+    replace(ledger, read.run, reads_of(run, filled), filled);
+  }
+  if (read.job.empty()) return;  // An orphan belongs to no job.
   std::vector<Reads> old = reads_of(run, read);
   Reads reads{.job = read.job, .origin = read.origin, .user = user, .anew = read.as == restart};
   if (read.as != get) {
@@ -238,6 +267,7 @@ void note_read(Ledger& ledger, const query::DidRead& read, const std::string& us
 
 void forget_reads_before(Ledger& ledger, const Record& version) {
   if (version.copy) return;
+  forget_folders_before(ledger, version.run, version.order);
   for (Reads& below : reads_below(ledger.run(version.run), version.origin)) {
     // Those of a job that has ended would otherwise be written again at each save.
     if (std::ranges::all_of(below.taken,
