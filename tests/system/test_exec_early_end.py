@@ -92,3 +92,14 @@ def test_whole_checkpoints_may_follow_each_other_at_once(site: Site, steps: str)
     words = re.sub(r"\d", r"all:chk.\g<0> barrier", steps).split()
     output = run_under(site, Program(1, words, [], "", []), "--end", "chk*")
     assert site.code == 0 and len(site.fit()) == words.count("barrier"), output
+
+
+@needs_no_stall
+def test_nothing_can_tell_parts_of_one_kind_from_checkpoints_that_grow(site: Site) -> None:
+    """Each version is then what a kill at its commit would have left, and the job's end shows the rest."""
+    names = ["chk.1.0", "chk.1.1", "chk.2.0", "chk.2.1"]
+    words = [word for name in names for word in (f"all:{name}", *["barrier"] * 3)]
+    output = run_under(site, Program(1, words, [], "", []), "--end", "chk.*.0")
+    held = [set(site.files(version)) for version in site.fit()]
+    assert held == [{"chk.1.0"}, {"chk.1.1", "chk.2.0"}], output
+    assert site.code == 4 and 'in "chk.1.0"' in output and "chk.2.1" in output, output
