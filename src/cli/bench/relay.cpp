@@ -17,7 +17,8 @@ class Relay {
   Relay(const Address& leader, const ClientConfig& config)
       : name_(to_string(leader)),
         network_(bench_secret(config), 1, config.tls),
-        channel_(network_.connect(leader, {{}, [this](const Status&) { ++breaks_; }})) {}
+        channel_(network_.connect(
+            leader, {.on_broken = [this](const Status&) { ++breaks_; }, .waits_forever = true})) {}
   ~Relay() { network_.stop(); }
 
   Welcome join(Millis timeout) {
