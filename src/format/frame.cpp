@@ -46,9 +46,8 @@ class Contest {
       return;
     }
     if (prospect) try_prediction(prospect->grid, effort);
-    constexpr double repeat_cost = 0.05;
     const double repeated = hint.follows_noise && codec_ == Codec::raw ? 0 : codec::repeated_share(raw_);
-    const double promised = (1 - repeated) * entropy + repeated * repeat_cost;
+    const double promised = codec::zstd_share(entropy, repeated);
     // In a hurry, a frame that is already small is not worth a second pass.
     constexpr double least_hurried_gain = 0.2;
     if (effort == Effort::best ? promised * margin < share() : promised + least_hurried_gain < share())

@@ -5,6 +5,7 @@
 
 #include "base/result.hpp"
 #include "format/codec/model/modelled.hpp"
+#include "format/codec/survey.hpp"
 
 namespace cairn::format {
 namespace {
@@ -145,19 +146,25 @@ Buffer compress_wide(ByteView group, const WideFrame& frame, const FramePlan& na
   if (!size) return {};
   // Narrow frames are much cheaper to read, so the wide one must be a little smaller.
   const std::size_t to_beat = *size + *size / 128;
-  const Buffer scratch = Buffer::allocate(narrow.frame_bytes);
-  FrameHint hint = narrow.hint;
-  hint.follows_noise = false;
-  std::size_t narrow_size = 0;
-  for (std::size_t part = 0; part < frame.parts; ++part) {
-    for (ByteView rest = group.subspan(frame.offset_of(part), frame.part_bytes()); !rest.empty();) {
-      const ByteView raw = rest.first(std::min(rest.size(), scratch.size()));
-      narrow_size += encoder.compress(raw, hint, Effort::best, scratch.span()).bytes.size();
-      if (narrow_size > to_beat) return body.slice(0, *size);
-      rest = rest.subspan(raw.size());
+  const auto exceed = [&](std::size_t limit, const auto& size_of_narrow) {
+    double total = 0;
+    for (std::size_t part = 0; part < frame.parts; ++part) {
+      for (ByteView rest = group.subspan(frame.offset_of(part), frame.part_bytes()); !rest.empty();) {
+        const ByteView raw = rest.first(std::min<std::size_t>(rest.size(), narrow.frame_bytes));
+        if ((total += size_of_narrow(raw)) > limit) return true;
+        rest = rest.subspan(raw.size());
+      }
     }
-  }
-  return {};
+    return false;
+  };
+  // Making them takes a sixth of the time, so a clear lead over their samples will do.
+  const auto guess = [&](ByteView raw) { return raw.size() * codec::narrow_share(raw, narrow.hint); };
+  const auto make = [&](ByteView raw) {
+    FrameHint hint = narrow.hint;
+    hint.follows_noise = false;
+    return encoder.compress(raw, hint, Effort::best, Buffer::allocate(raw.size()).span()).bytes.size();
+  };
+  return exceed(to_beat + to_beat / 16, guess) || exceed(to_beat, make) ? body.slice(0, *size) : Buffer();
 }
 
 }  // namespace cairn::format

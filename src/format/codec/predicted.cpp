@@ -147,7 +147,8 @@ CAIRN_KERNEL inline bool decode_tiles(const Job job, const Workspace& space) {
   return side == space.side + job.side_bytes && bits == space.bits + job.bits_bytes;
 }
 
-std::byte* append(std::byte* to, ByteView bytes) { return std::ranges::copy(bytes, to).out; }
+// Unlike std::ranges::copy from constant bytes, this calls memcpy.
+std::byte* append(std::byte* to, ByteView bytes) { return std::copy_n(bytes.data(), bytes.size(), to); }
 
 }  // namespace
 

@@ -450,4 +450,18 @@ double repeated_share(ByteView raw) {
   return std::max(static_cast<double>(repeats) / static_cast<double>(taken), 1 - 1 / copies);
 }
 
+double narrow_share(ByteView raw, const FrameHint& hint) {
+  if (raw.size() < min_survey_bytes || is_complex(hint.type)) return 0;
+  // Whole numbers, and floats that were widened or rounded, do better than their samples say.
+  const std::size_t width = size_of(hint.type);
+  std::size_t round = 0;
+  for (std::size_t i = 0; i < samples; ++i) {
+    const std::byte* value = &raw[(1 + mix(i) % (raw.size() / width - 1)) * width];
+    round += (*value & std::byte{0x1f}) == std::byte{0} && std::memcmp(value, value - width, width) != 0;
+  }
+  const auto prospect = find_grid(raw, hint);
+  if (!prospect || round > samples / 8) return 0;
+  return std::min(prospect->share, zstd_share(entropy_share(raw), repeated_share(raw)));
+}
+
 }  // namespace cairn::format::codec

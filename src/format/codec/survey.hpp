@@ -49,4 +49,13 @@ double entropy_share(ByteView raw);
 /// unless `raw` is already in the cache.
 double repeated_share(ByteView raw);
 
+/// The share that zstd may keep of bytes of which those two are known.
+constexpr double zstd_share(double entropy, double repeated) {
+  constexpr double repeat_cost = 0.05;
+  return (1 - repeated) * entropy + repeated * repeat_cost;
+}
+
+/// A guess at the share that the better of prediction and zstd keeps of real floats, or 0 if there is none.
+double narrow_share(ByteView raw, const FrameHint& hint);
+
 }  // namespace cairn::format::codec

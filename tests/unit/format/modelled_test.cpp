@@ -2,7 +2,11 @@
 
 #include <gtest/gtest.h>
 
+#include <deque>
+#include <ranges>
+
 #include "base/result.hpp"
+#include "format/codec/model/streams.hpp"
 #include "format/codec/zstd.hpp"
 #include "format/wide_frames.hpp"
 #include "unit/format/bytes.hpp"
@@ -115,6 +119,30 @@ std::vector<std::size_t> group_of(std::vector<std::uint64_t> shape, std::uint64_
   return {cube->interleaved, cube->variables, cube->planes, cube->rows, cube->columns};
 }
 
+// The plain definition, with a division, on the shares at which an inverse is least exact.
+TEST(ModelledFormat, SymbolsAreCodedAsIfByDivision) {
+  std::mt19937 random(1);
+  for (std::size_t round = 0; round < 300; ++round) {
+    std::vector<std::uint32_t> notes(random() % 3000);
+    for (std::uint32_t& note : notes) {
+      const std::uint32_t edge = random() % (1 << random() % odds_bits);
+      const std::uint32_t share = random() % 2 == 0 ? 1 + edge : (1 << odds_bits) - 1 - edge;
+      note = random() % ((1 << odds_bits) - share + 1) << 16 | share;
+    }
+    std::array states{least_state, least_state};
+    std::deque<std::uint32_t> words;
+    for (const std::uint32_t note : notes | std::views::reverse) {
+      std::swap(states[0], states[1]);
+      const std::uint64_t share = note & 0xffff;
+      if (states[0] >> (63 - odds_bits) >= share) words.push_front(std::exchange(states[0], states[0] >> 32));
+      states[0] = (states[0] / share << odds_bits) + states[0] % share + (note >> 16);
+    }
+    const SymbolStream coded(notes);
+    ASSERT_EQ(coded.states, states);
+    ASSERT_TRUE(std::ranges::equal(coded.words, words));
+  }
+}
+
 TEST(WideFrames, GroupsTakeAllVariablesThatFit) {
   using Group = std::vector<std::size_t>;
   EXPECT_EQ(group_of({12, 47, 47, 10}), (Group{0, 12, 47, 47, 10}));
@@ -160,6 +188,47 @@ TEST(WideFrames, WhatOtherCodecsDoBetterIsLeftToThem) {
   EXPECT_FALSE(is_wide(box().add([&](std::size_t i) { return static_cast<float>(waves(0, i)); }).block()));
   EXPECT_FALSE(is_wide(box().add([&](std::size_t i) { return waves(0, i % 333); }).block()));
   EXPECT_FALSE(is_wide({samples::noise(waves.cells * 8).bytes, waves.block().layout}));
+}
+
+// Samples may mislead, but seldom.
+TYPED_TEST(Modelled, WideFramesLoseLittleToNarrowOnes) {
+  using T = TypeParam;
+  std::mt19937 random(1);
+  std::size_t kept = 0, least = 0, lost = 0;
+  for (std::size_t round = 0; round < 120; ++round) {
+    samples::Box<T> u(16 + random() % 6);
+    const auto wave = samples::Box<double>(u.side).wave(random() % 3);
+    const auto smooth = samples::waves<double>(u.side, 9).bytes;
+    for (std::size_t variables = 1 + random() % 4; variables > 0; --variables) {
+      const int bits = 2 + random() % 50;
+      const std::size_t period = 20 + random() % 3000;
+      const std::function<double(std::size_t)> kinds[] = {
+          [&](std::size_t i) { return wave(0, i) * variables; },
+          [&](std::size_t i) { return get<double>(&smooth[8 * i]); },
+          [&](std::size_t i) { return std::round(std::ldexp(wave(0, i), bits)); },
+          [&](std::size_t i) { return std::round(wave(0, i) * period) / period; },
+          [&](std::size_t i) { return wave(0, i % period); },
+          [&](std::size_t i) { return wave(0, mix(i) % period); },
+          [&](std::size_t i) { return i * period; },
+          [&](std::size_t i) { return i < period ? wave(0, i) : 1.5; }};
+      u.add(kinds[random() % std::size(kinds)]);
+    }
+    const samples::Block block = u.block();
+    const FramePlan plan = plan_frames(block.layout);
+    FrameEncoder encoder;
+    const Buffer wide = compress_wide(bytes_of(block.bytes), {samples::cube_of(block)}, plan, encoder);
+    std::string out(plan.frame_bytes, 0);
+    std::size_t narrow = 0;
+    for (std::size_t at = 0; at < block.bytes.size(); at += plan.frame_bytes) {
+      const std::string raw = block.bytes.substr(at, plan.frame_bytes);
+      narrow += encoder.compress(bytes_of(raw), plan.hint, Effort::best, span_of(out)).bytes.size();
+    }
+    kept += !wide.empty();
+    least += wide.empty() ? narrow : std::min(narrow, wide.size());
+    lost += wide.size() - std::min(narrow, wide.size());
+  }
+  EXPECT_LT(lost, least / 200);
+  EXPECT_GT(kept, 10);
 }
 
 }  // namespace

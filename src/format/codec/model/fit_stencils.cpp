@@ -67,7 +67,7 @@ CAIRN_KERNEL inline void sum_products(const Cube& cube, const Bits<T>* values, c
                                       Products& products) {
   const std::size_t place = inner_place(cube);
   products.place = place;
-  const std::size_t wanted = std::clamp<std::size_t>(cube.cells() / 12, 384, 6144);
+  const std::size_t wanted = std::clamp<std::size_t>(cube.cells() / 24, 256, 3072);
   SampleBatch batch;
   for (std::size_t n = 0; n < std::min(wanted, cube.cells());) {
     std::size_t count = 0;

@@ -70,14 +70,15 @@ template <class T>
     bit_bytes = walk->stream().next_byte - bits.get() + (walk->stream().pending_bits > 0);
     if (bit_bytes > out.size()) return std::nullopt;
   }
-  const SymbolStream symbols({notes.get(), walk->stream().next_note});
+  const auto symbols =
+      with_isa(isa, [&]() CAIRN_KERNEL { return SymbolStream({notes.get(), walk->stream().next_note}); });
   const std::size_t size = model_header_bytes + bit_bytes + state_bytes + symbols.words.size_bytes();
   if (size > out.size()) return std::nullopt;
   store_fields(out.data(), model_version, cube.width, cube.interleaved, cube.variables, cube.planes,
                cube.rows, cube.columns, crc32c(raw), static_cast<std::uint32_t>(bit_bytes));
   std::byte* const state = std::copy_n(bits.get(), bit_bytes, &out[model_header_bytes]);
   store_fields(state, symbols.states[0], symbols.states[1]);
-  std::ranges::copy(std::as_bytes(symbols.words), state + state_bytes);
+  std::memcpy(state + state_bytes, symbols.words.data(), symbols.words.size_bytes());
   return size;
 }
 

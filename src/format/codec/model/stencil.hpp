@@ -9,9 +9,17 @@ namespace cairn::format::codec {
 /// A tap is 9z + 3y + x for the cell that many back. A place is the furthest tap that its cells have.
 constexpr std::size_t taps = 27;
 
-constexpr bool has_tap(std::size_t place, std::size_t tap) {
-  return tap / 9 <= place / 9 && tap / 3 % 3 <= place / 3 % 3 && tap % 3 <= place % 3;
-}
+/// A bit for each tap that a place has.
+inline constexpr auto taps_at = [] {
+  std::array<std::uint32_t, taps> all{};
+  for (std::size_t place = 0; place < taps; ++place) {
+    for (std::size_t tap = 0; tap < taps; ++tap)
+      all[place] |= (tap / 9 <= place / 9 && tap / 3 % 3 <= place / 3 % 3 && tap % 3 <= place % 3) << tap;
+  }
+  return all;
+}();
+
+constexpr bool has_tap(std::size_t place, std::size_t tap) { return (taps_at[place] >> tap & 1) != 0; }
 
 /// Where most cells are.
 constexpr std::size_t inner_place(const Cube& cube) {
@@ -89,6 +97,7 @@ struct Kernel {
         inverse_gain(1 / gain) {
     std::array<double, taps> weights{};
     double rest = 1;
+#pragma GCC unroll 26
     for (std::size_t tap = 1; tap < taps; ++tap) {
       if (!has_tap(place, tap) || tap == base_tap(place)) continue;
       weights[tap] = stencil.fitted ? static_cast<double>(stencil.numerators[tap]) /
@@ -97,6 +106,7 @@ struct Kernel {
       rest -= weights[tap];
     }
     weights[base_tap(place)] = rest;
+#pragma GCC unroll 24
     for (std::size_t tap = taps - 1; tap > 2; --tap) {
       if (weights[tap] != 0) terms.push_back({distance_of(cube, tap), weights[tap]});
     }

@@ -96,24 +96,41 @@ struct StreamWriter {
 };
 
 /// rANS codes the last symbol first. The words take the place of the last notes, of which `words` are left.
-/// Two states take turns, so that neither waits for the other's division.
+/// Two states take turns, so that neither waits for the other.
 struct SymbolStream {
-  explicit SymbolStream(std::span<std::uint32_t> notes) {
-    std::size_t first = notes.size();
+  CAIRN_KERNEL explicit SymbolStream(std::span<std::uint32_t> notes) {
+    constexpr std::size_t batch = 16 * lanes;
+    std::uint32_t* first = notes.data() + notes.size();
     std::uint64_t state = least_state, other = least_state;
-    for (std::size_t i = notes.size(); i-- > 0;) {
-      std::swap(state, other);
-      const std::uint64_t start = notes[i] >> 16;
-      const std::uint64_t share = notes[i] & 0xffff;
-      if (share == 0) __builtin_unreachable();  // Odds leave each symbol at least 1.
-      const bool full = state >> (63 - odds_bits) >= share;
-      notes[first - 1] = state;
-      first -= full;
-      state >>= full * 32;
-      state = (state / share << odds_bits) + state % share + start;
+    for (std::size_t end = notes.size(), count = 0; end > 0; end -= count) {
+      count = least_of(end, batch);
+      std::uint32_t taken[batch]{};
+      std::memcpy(taken, &notes[end - count], count * sizeof *taken);
+      // Division is slow and does not overlap. These inverses are a little low, so that a product is the
+      // quotient or one less.
+      std::uint64_t inverses[batch];
+      for (std::size_t i = 0; i < count; i += lanes) {
+        const auto shares =
+            greatest_of(get<Vector<std::int32_t>>(taken + i) & 0xffff, Vector<std::int32_t>{} + 1);
+        const Vector<double> inverse = (0x1p64 - 0x1p13) / __builtin_convertvector(shares, Vector<double>);
+        put(inverses + i, __builtin_convertvector(inverse, Vector<std::uint64_t>));
+      }
+#pragma GCC unroll 4
+      for (std::size_t i = count; i-- > 0;) {
+        std::swap(state, other);
+        const std::uint64_t share = taken[i] & 0xffff;
+        const std::uint64_t others = (1 << odds_bits) - share;
+        const bool full = state >= share << (63 - odds_bits);
+        first[-1] = state;
+        first -= full;
+        state = full ? state >> 32 : state;
+        const auto quotient = static_cast<std::uint64_t>(__uint128_t{state} * inverses[i] >> 64);
+        const std::uint64_t rest = state - quotient * share;
+        state = (quotient << odds_bits) + (taken[i] >> 16) + (rest >= share ? rest + others : rest);
+      }
     }
     states = {state, other};
-    words = notes.subspan(first);
+    words = {first, notes.data() + notes.size()};
   }
 
   std::array<std::uint64_t, 2> states;

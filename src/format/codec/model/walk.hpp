@@ -32,6 +32,7 @@ class Walk {
         choices_(Stream::writes ? cube.columns + spare_values : 0),
         misses_(choices_.size()),
         escape_misses_(choices_.size()),
+        plans_(choices_.size()),
         residuals_(Buffer::allocate(cube.bytes() + spare_values * sizeof(T))),
         errors_(std::min(cube.rows + 1, cube.planes * cube.rows) * (cube.columns + 1 + lanes) + spare_values),
         escapes_(2 * cube.columns + 2 + cube.cells()) {}
@@ -61,6 +62,8 @@ class Walk {
   }
 
  private:
+  using Ints = Vector<std::int32_t>;
+
   /// A row is predicted by the stencils, or each cell says whether it escapes them, or the row is a copy.
   enum RowKind : unsigned { plain, mixed, as_formula, as_above, as_behind, row_kinds };
   enum Escape : unsigned {
@@ -80,6 +83,7 @@ class Walk {
   /// A symbol for a length covers so many below the expected one.
   static constexpr int below_expected = 9;
   static constexpr int last_ordinary = unpredicted - 5;
+  static constexpr int last_lowest = last_ordinary - below_expected;
   static constexpr int length_contexts = below_expected + 2 + 6;
   /// What to add to T's exponent field to get a double's.
   static constexpr int exponent_offset = DBL_MAX_EXP - std::numeric_limits<T>::max_exponent;
@@ -92,6 +96,11 @@ class Walk {
     double* errors;
     std::uint8_t* escapes;  ///< The last variable's, until they are overwritten.
     bool first;
+  };
+
+  /// What code_value would write for a cell, if that is just one symbol and a tail.
+  struct Plan {
+    std::uint8_t context, symbol, tail_bits, unusual;
   };
 
   /// The errors of a row that is at most a plane back. Each row has its end cells twice, and room for a
@@ -162,6 +171,10 @@ class Walk {
   static CAIRN_KERNEL Vector<U> settled_lanes(Vector<T> values) {
     constexpr U infinite = low_bits(~U{0}, exponent_bits<T>) << fraction_bits<T>;
     return (Vector<U>)values & (Vector<U>)(((Vector<U>)values & infinite) != infinite);
+  }
+
+  static CAIRN_KERNEL Ints exponents_of(Vector<U> values) {
+    return __builtin_convertvector(values << 1 >> (fraction_bits<T> + 1), Ints);
   }
 
   static CAIRN_KERNEL Vector<double> eight(const void* from) {
@@ -247,18 +260,31 @@ class Walk {
 
   /// The exponent of each expected error, and the context that goes with it for a value like the near one.
   CAIRN_KERNEL void expect_lengths(const Row& row, std::size_t begin, std::size_t end) {
-    using Ints = Vector<std::int32_t>;
     for (std::size_t x = begin; x < end; x += lanes) {
       const Vector<double> error = get<Vector<double>>(&spreads_[x]) * of_kernels(row, x, &Kernel::gain);
       const Ints half_bits = __builtin_convertvector((Vector<std::uint64_t>)error >> 51, Ints);
       const Ints exponent = (half_bits >> 1) - exponent_offset;
       const auto near = get<Vector<U>>(row.first && x > 0 ? row.values + x - lanes : row.near + x);
-      const Ints expected = exponent + (fraction_bits<T> + 2) -
-                            __builtin_convertvector(near << 1 >> (fraction_bits<T> + 1), Ints);
+      const Ints expected = exponent + (fraction_bits<T> + 2) - exponents_of(near);
+      const Ints context =
+          expected < below_expected ? greatest_of(expected, Ints{}) : below_expected + (half_bits & 1);
       put(&exponents_[x], exponent);
-      put(&contexts_[x],
-          expected < below_expected ? greatest_of(expected, Ints{}) : below_expected + (half_bits & 1));
+      put(&contexts_[x], context);
+      if constexpr (Stream::writes) plan_values(x, exponent, context);
     }
+  }
+
+  /// The writer has every prediction already, so it can do most of code_value for eight cells at once.
+  CAIRN_KERNEL void plan_values(std::size_t x, Ints exponent, Ints context) {
+    const Ints above = exponent + (fraction_bits<T> + 2) - exponents_of(get<Vector<U>>(&predictions_[x]));
+    const Ints wanted = greatest_of(above - below_expected, Ints{});
+    const Ints lowest = least_of(wanted, Ints{} + last_lowest);
+    context = wanted > lowest ? below_expected + 1 + least_of(wanted - lowest, Ints{} + 6) : context;
+    const Ints length = __builtin_convertvector(bit_lengths<U>(get<Vector<U>>(&misses_[x])), Ints);
+    const Ints symbol = length - lowest;
+    const Ints unusual = (symbol < 0) | (symbol >= int{Odds::symbols} - 1) | (length >= unpredicted);
+    put(&plans_[x],
+        context | (symbol & 0xff) << 8 | greatest_of(length - 1, Ints{}) << 16 | (unusual & 1) << 24);
   }
 
   CAIRN_KERNEL void note_errors(const Row& row, std::size_t begin, std::size_t end) {
@@ -339,6 +365,8 @@ class Walk {
     const std::size_t columns = cube_.columns;
     const double* const sums = sums_.data();
     U* const predictions = predictions_.data();
+    const Plan* const plans = plans_.data();
+    const U* const misses = misses_.data();
     double last = get<T>(row.values + begin - 1);
     double second_last = get<T>(row.values + begin - 2);
     int last_length = last_length_;
@@ -348,8 +376,7 @@ class Walk {
         predictions[x] =
             settled(static_cast<T>(sums[x] + kernel.second_left * second_last + kernel.left * last));
       }
-      const U predicted = predictions[x];
-      U value = Stream::writes ? row.values[x] : 0;
+      U value = 0;
 
       unsigned escape = none;
       if constexpr (may_escape) {
@@ -368,9 +395,16 @@ class Walk {
           if (!Stream::writes) value = corrected(escaped(escape, row.values, x), miss);
         }
       }
-      if (escape == none)
-        value = code_value(stream, value, predicted, Stream::writes ? misses_[x] : 0, exponents_[x],
-                           contexts_[x]);
+      if (escape == none) {
+        if (const Plan plan = Stream::writes ? plans[x] : Plan{}; Stream::writes && plan.unusual == 0)
+            [[likely]] {
+          stream.symbol(length_odds_[plan.context], plan.symbol);
+          stream.bits(misses[x], plan.tail_bits);
+        } else {
+          value = code_value(stream, Stream::writes ? row.values[x] : 0, predictions[x],
+                             Stream::writes ? misses[x] : 0, exponents_[x], contexts_[x]);
+        }
+      }
 
       if constexpr (!Stream::writes) {
         row.values[x] = value;
@@ -383,7 +417,6 @@ class Walk {
 
   CAIRN_KERNEL U code_value(Stream& stream, U value, U predicted, U miss, int expected_exponent,
                             int context) {
-    constexpr int last_lowest = last_ordinary - below_expected;
     int lowest =
         greatest_of(expected_exponent - exponent_of<T>(predicted) + fraction_bits<T> + 2 - below_expected, 0);
     if (lowest > last_lowest) [[unlikely]] {
@@ -422,6 +455,7 @@ class Walk {
   std::vector<U> choices_;
   std::vector<U> misses_;
   std::vector<U> escape_misses_;
+  std::vector<Plan> plans_;
 
   const Buffer residuals_;  ///< Of every value so far.
 
