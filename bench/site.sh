@@ -9,7 +9,7 @@ Usage: site.sh ROLE --buffers H1,H2,... --archive H1,H2,... --folder PATH --secr
 
   archive I  runs an object service on the Ith of --archive. Start these first. With several, each
              node reaches them through archive_router.py, which must lie beside this script
-  node I     runs buffer node I, on the Ith of --buffers
+  node I     runs buffer node I, on the Ith of --buffers, which may be HOST:PORT
   client     only writes PATH/cluster.toml, which clients take as their configuration
 
   --secret FILE        32 or more random letters and digits, the same on every host
@@ -62,7 +62,8 @@ mkdir -p "$folder"
   printf '[archive]\nurl = "s3://cairn"\nendpoint = "%s"\ntls = "off"\n' "$endpoint"
   IFS=, read -ra hosts <<<"$buffers"
   for i in "${!hosts[@]}"; do
-    printf '[[node]]\naddress = "%s:7420"\nfolder = "node-%d"\ncapacity = "%s"\n' "${hosts[i]}" "$i" "$capacity"
+    [[ ${hosts[i]} == *:* ]] || hosts[i]+=:7420
+    printf '[[node]]\naddress = "%s"\nfolder = "node-%d"\ncapacity = "%s"\n' "${hosts[i]}" "$i" "$capacity"
   done
 } >"$folder/cluster.toml"
 

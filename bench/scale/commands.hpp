@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <vector>
 
 namespace cairn::scale {
 
@@ -58,9 +59,19 @@ void run_small_blocks(const std::filesystem::path& cluster, const MeshOptions& m
 /// Has all ranks of a job restart. One comes that many seconds after the others.
 void run_meeting(const std::filesystem::path& cluster, std::uint32_t ranks, std::uint32_t seconds);
 
-/// Times versions from the last rank's finish to the last acknowledgement. Its keys come `flight` earlier.
-void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, std::uint64_t versions,
-                 std::chrono::milliseconds flight);
+struct CommitOptions {
+  std::uint64_t versions = 7;
+  std::uint32_t late_ms = 0;    ///< One home's ranks have their keys so long after all others have finished,
+  std::uint32_t flight_ms = 0;  ///< and the last finishes so long after that.
+  /// With several processes, each has the ranks of every `parts`th home.
+  std::uint32_t part = 0;
+  std::uint32_t parts = 1;
+  std::vector<int> sockets;  ///< From part 0 to each other one, or from that to part 0.
+  std::string run;
+};
+
+/// Times versions from the last rank's finish to the last acknowledgement.
+void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, const CommitOptions& options);
 
 /// Drives the coordinator and the relays through one checkpoint, with a failover in its middle.
 void run_protocol(std::uint32_t writers, std::uint32_t nodes, std::uint32_t seconds);

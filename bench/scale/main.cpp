@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "base/ids.hpp"
 #include "commands.hpp"
 
 int main(int argc, char** argv) try {
@@ -79,13 +80,17 @@ int main(int argc, char** argv) try {
   add_mesh(small);
   small->callback([&] { run_small_blocks(folder, mesh); });
 
-  std::uint64_t commits = 7;
-  CLI::App* crowd = command("commit", "Have many simulated ranks commit together", cluster);
+  CommitOptions commits{.run = "commit-" + cairn::random_token(4)};
+  CLI::App* crowd = command("commit", "Have many simulated ranks commit together", "With a client.toml");
   add_mesh(crowd);
-  crowd->add_option("--versions", commits)->check(CLI::PositiveNumber);
-  std::uint32_t flight_ms = 0;
-  crowd->add_option("--flight-ms", flight_ms, "How long the last rank's last shards take");
-  crowd->callback([&] { run_commits(folder, mesh, commits, std::chrono::milliseconds(flight_ms)); });
+  crowd->add_option("--run", commits.run);
+  crowd->add_option("--versions", commits.versions)->check(CLI::PositiveNumber);
+  crowd->add_option("--late-ms", commits.late_ms, "How long one home's ranks write after all others");
+  crowd->add_option("--flight-ms", commits.flight_ms, "How long the last rank's last shards take");
+  crowd->add_option("--part", commits.part, "These three are for crowded_commit.py");
+  crowd->add_option("--parts", commits.parts)->check(CLI::PositiveNumber);
+  crowd->add_option("--sockets", commits.sockets);
+  crowd->callback([&] { run_commits(folder, mesh, commits); });
 
   CLI::App* protocol = app.add_subcommand("protocol", "Drive the commit protocol with simulated writers");
   protocol->add_option("--writers", writers)->check(CLI::Range(1, 1'000'000));
