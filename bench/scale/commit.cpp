@@ -63,9 +63,12 @@ class Household {
 
   void store_segment() {
     const commit::Verdict admitted = seats_.front().admission(crowd_patience);
-    client::SegmentWriter segments(
-        context_.session.links, context_.segment_memory,
-        {.txn = admitted.txn, .rank = home_, .nonce = admitted.nonce, .patience = {crowd_patience}, .spread = home_});
+    client::SegmentWriter segments(context_.session.links, context_.segment_memory,
+                                   {.txn = admitted.txn,
+                                    .rank = home_,
+                                    .nonce = admitted.nonce,
+                                    .patience = {crowd_patience},
+                                    .spread = home_});
     format::SegmentBuilder& builder = segments.open(std::size_t{frames_per_segment} * stored_frame_bytes);
     std::vector<std::uint64_t> words(frame_words);
     for (std::uint32_t place = 0; place < frames_per_segment * frame_words;) {
@@ -141,7 +144,8 @@ class Household {
 };
 
 void check_version(const Version& version, const MeshOptions& mesh, std::uint32_t nodes) {
-  if (version.info().blocks != mesh.keys) fail(Errc::corrupt, "the version has {} blocks", version.info().blocks);
+  if (version.info().blocks != mesh.keys)
+    fail(Errc::corrupt, "the version has {} blocks", version.info().blocks);
   for (std::uint32_t count = 0; count < checked_ranks; ++count) {
     const std::uint32_t rank = random_u64() % mesh.ranks;
     Mesh(mesh).each_of(rank, [&](std::uint64_t key) {
@@ -155,7 +159,8 @@ void check_version(const Version& version, const MeshOptions& mesh, std::uint32_
 
 }  // namespace
 
-void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, const CommitOptions& options) {
+void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh,
+                 const CommitOptions& options) {
   const ClientConfig config = load_client_config(cluster / "client.toml");
   const Run run = connect_to(cluster).run(options.run);
   const std::uint32_t nodes = config.nodes.size();
@@ -197,8 +202,8 @@ void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh, 
     run.persist(version);
   }
   if (options.part == 0) {
-    fmt::print("{} ranks on {} nodes: a commit's median is {:.0f} ms, and the worst {:.0f}\n", mesh.ranks, nodes,
-               median(times_ms), std::ranges::max(times_ms));
+    fmt::print("{} ranks on {} nodes: a commit's median is {:.0f} ms, and the worst {:.0f}\n", mesh.ranks,
+               nodes, median(times_ms), std::ranges::max(times_ms));
   }
 }
 

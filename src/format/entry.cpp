@@ -26,13 +26,11 @@ void append_big_endian(std::string& key, Number value) {
 
 void check(const Extent& extent) {
   const std::uint64_t stored = std::accumulate(extent.frames.begin(), extent.frames.end(), std::uint64_t{0});
-  const std::uint64_t raw_end = std::uint64_t{extent.skip} + extent.length;
-  const bool frames_fit = extent.frames.size() == 1
-                              ? raw_end <= limits::wide_frame_bytes && extent.frame_bytes == 0
-                              : extent.frame_bytes > 0 && extent.frame_bytes <= limits::wide_frame_bytes &&
-                                    divide_up(raw_end, extent.frame_bytes) == extent.frames.size();
-  if (!extent.segment.valid() || extent.length == 0 || !frames_fit ||
-      std::ranges::count(extent.frames, 0) > 0 || extent.offset + stored > extent.segment.length) {
+  const bool frames_fit = extent.length > 0 && (extent.frames.size() == 1) == (extent.frame_bytes == 0) &&
+                          std::uint64_t{extent.skip} + extent.first_bytes() <= limits::wide_frame_bytes &&
+                          divide_up(extent.length, extent.first_bytes()) == extent.frames.size();
+  if (!extent.segment.valid() || !frames_fit || std::ranges::count(extent.frames, 0) > 0 ||
+      extent.offset + stored > extent.segment.length) {
     fail(Errc::corrupt, "an index entry points outside its segment");
   }
 }

@@ -14,15 +14,17 @@ constexpr std::size_t extent_frames = 256;
 struct Extent {
   SegmentRef segment;
   std::uint32_t offset = 0;           ///< Of the first frame, in the segment.
-  std::uint32_t skip = 0;             ///< Raw bytes in the first frame that belong to other blocks.
+  std::uint32_t skip = 0;             ///< Raw bytes in each frame before the block's.
   std::uint32_t length = 0;           ///< Raw bytes of the block.
-  std::uint32_t frame_bytes = 0;      ///< Raw bytes in each frame but the last. 0 if there is one frame.
+  std::uint32_t frame_bytes = 0;      ///< Of those, in each frame but the last. 0 if there is one frame.
   std::vector<std::uint32_t> frames;  ///< Stored lengths.
 
   /// How many of `size` bytes from `within` the extent lie in the same frame as the first.
   std::uint64_t in_one_frame(std::uint64_t within, std::uint64_t size) const {
-    return frame_bytes == 0 ? size : std::min(size, frame_bytes - (skip + within) % frame_bytes);
+    return frame_bytes == 0 ? size : std::min(size, frame_bytes - within % frame_bytes);
   }
+  /// How many of its bytes the first frame has.
+  std::uint32_t first_bytes() const { return frame_bytes == 0 ? length : frame_bytes; }
 };
 
 struct BlockEntry {

@@ -54,11 +54,12 @@ bool KeyList::move_segments(const std::map<format::SegmentId, format::Placement>
 }
 
 void KeyList::extend(std::size_t number, std::size_t frame, std::uint32_t skip, std::uint32_t length) {
-  // An extent's frames lie end to end, and all but the last give it the same number of their first bytes.
+  // An extent's frames lie end to end, and all but the last give it as many bytes from the same place.
+  // An earlier release, which skips in the first frame only, must find that such an extent makes no sense.
   const auto continues = [&](const Stretch& last) {
     const std::uint32_t each = last.frames == 1 ? last.length : last.frame_bytes;
     return frames_[last.first_frame].segment == frames_[frame].segment &&
-           last.first_frame + last.frames == frame && last.skip == 0 && skip == 0 &&
+           last.first_frame + last.frames == frame && last.skip == skip && (skip == 0 || skip >= each) &&
            last.length == last.frames * each && length <= each && last.frames < format::extent_frames &&
            last.length + length <= format::extent_frames * limits::frame_bytes;
   };

@@ -49,7 +49,8 @@ inline bool probe_entry(std::string_view bytes) {
     std::uint64_t end = extent.offset;
     for (const std::uint32_t frame : extent.frames) end += frame;
     require(extent.segment.valid() && end <= extent.segment.length, "an extent lies inside its segment");
-    require(std::uint64_t{extent.skip} + extent.length <= extent.frames.size() * limits::wide_frame_bytes,
+    require(extent.skip < limits::wide_frame_bytes &&
+                extent.length <= extent.frames.size() * (limits::wide_frame_bytes - extent.skip),
             "an extent's frames can hold its bytes");
   };
   const auto extent = decoded(bytes, format::parse_extent, format::encode_extent);
