@@ -103,9 +103,9 @@ def measure(args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack)
     since: dict[Path, int] = {}
     for number, (name, (late, flight)) in enumerate(CASES.items()):
         sockets = [link.fileno() for link in links]
-        words = ["scale_bench", "commit", folder, "--run", f"case-{number}", "--ranks", args.ranks, "--scatter",
-                 "--keys", args.keys * args.ranks, "--versions", args.versions if number else 1, "--late-ms", late,
-                 "--flight-ms", flight, "--part", args.host, "--parts", count,
+        words = ["scale_bench", "commit", folder, "--run", f"case-{number}", "--ranks", args.ranks,
+                 "--keys", args.keys * args.ranks, "--scatter", "--versions", args.versions if number else 1,
+                 "--late-ms", late, "--flight-ms", flight, "--part", args.host, "--parts", count,
                  *(f"--sockets={descriptor}" for descriptor in sockets)]
         said = subprocess.run(list(map(str, words)), text=True, stdout=subprocess.PIPE, check=True,
                               pass_fds=sockets).stdout.splitlines()[:-1]
