@@ -3,7 +3,7 @@
 #include "commit/drain/drain_plan.hpp"
 #include "commit/membership_changes.hpp"
 #include "commit/protocol/queries.hpp"
-#include "commit/prune/stand_ins.hpp"
+#include "commit/prune/prune_guard.hpp"
 #include "commit/prune/stray_plan.hpp"
 #include "commit/prune/sweep_plan.hpp"
 #include "commit/repair/repair_plan.hpp"
@@ -21,7 +21,7 @@ struct Plans {
   Meetings& meetings;
   Readers& readers;
   const Admission& admission;
-  const StandIns& stand_ins;
+  const PruneGuard& prunes;
 };
 
 /// Answers a query from the ledger, and carries it out if it is an order and the asker may give it. The map

@@ -5,7 +5,7 @@
 #include "commit/core/halting.hpp"
 #include "commit/drain/drain_plan.hpp"
 #include "commit/membership_changes.hpp"
-#include "commit/prune/stand_ins.hpp"
+#include "commit/prune/prune_guard.hpp"
 #include "commit/prune/stray_plan.hpp"
 #include "commit/prune/sweep_plan.hpp"
 #include "commit/versions/meetings.hpp"
@@ -68,7 +68,7 @@ class Coordinator {
   DrainPlan drain_;
   RepairPlan repair_;
   MembershipChanges turnover_{state_, versions_, repair_, drain_};
-  StandIns stand_ins_{state_, drain_.pack_audit()};
+  PruneGuard prunes_{state_, drain_.evidence()};
   SweepPlan sweep_{state_};
   StrayPlan strays_{state_};
   Halting halting_{state_};

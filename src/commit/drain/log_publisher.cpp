@@ -157,7 +157,6 @@ void LogPublisher::record_entry(const TaskResult& result) {
     if (record.state == State::committed) {
       record.state = State::persisted;
       state_.last_persisted = state_.now;
-      pack_audit_.found_whole(record.txn);
     }
     record.times.persisted = sent.times.persisted;
     note_published(record, sent.revision);

@@ -17,8 +17,8 @@ class LogPublisher {
     behind,   ///< The same, and a node has found it behind the catalog, as an older copy is.
   };
 
-  LogPublisher(CoordinatorState& state, VersionDrains& drains, LogRepair& log_repair, PackAudit& pack_audit)
-      : state_(state), drains_(drains), log_repair_(log_repair), pack_audit_(pack_audit) {}
+  LogPublisher(CoordinatorState& state, VersionDrains& drains, LogRepair& log_repair)
+      : state_(state), drains_(drains), log_repair_(log_repair) {}
 
   /// Records what has reached the log.
   void collect();
@@ -52,7 +52,6 @@ class LogPublisher {
   CoordinatorState& state_;
   VersionDrains& drains_;
   LogRepair& log_repair_;
-  PackAudit& pack_audit_;
   Log log_ = Log::untried;
   bool compared_ = false;
   bool takes_older_ = false;  ///< The administrator has ordered that, and no entry has gone in since.

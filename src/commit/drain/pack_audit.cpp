@@ -2,91 +2,122 @@
 
 #include <ranges>
 
-#include "archive/archive.hpp"
-#include "commit/core/look_portions.hpp"
+#include "commit/ledger/stored_bytes.hpp"
 #include "commit/repair/repair_plan.hpp"
 #include "commit/room/archive_loss.hpp"
 
 namespace cairn::commit {
 namespace {
 
-// Of each kind. Those that fail do not count, and those that are slow only for the larger bound.
-constexpr std::size_t most_recent = 8;
-constexpr std::size_t most_sound = 32;
-constexpr Millis recent_for = 10s;
-// So many samples that fail are tried until they pass, and twice as many with those of restart points.
-constexpr std::size_t most_failing_samples = 8;
+using Kind = Evidence::Kind;
+
 constexpr Millis failing_rest = 2s;
 constexpr std::size_t most_rebuilt = 8;
-
 constexpr Millis usual_rest = 10s;
 constexpr Millis rest_after_loss = 1s;
 // So the samples cost the archive at most 100 requests a second, however large the versions are.
 constexpr Millis rest_per_request = 10ms;
 constexpr std::size_t runs_per_round = 16;
 constexpr std::size_t versions_per_round = 16;
-constexpr std::uint64_t packs_per_sample = 1024;
-constexpr std::size_t most_suspects = 16;
-// A node that is down holds up a mend's verdict, and each try looks for every pack.
-constexpr Millis mend_rest_with_node_down = 5s;
-
-// An outcome counts for as long as its check took, or this.
-constexpr Millis least_outcome_life = 5s;
-constexpr Millis request_life = 1h;
 constexpr Millis kept_period = 1s;
+// Of one version. One that fails again has all of the version read, so more would tell nothing new.
+constexpr std::size_t most_failed_reads = 16;
 
-bool is_persisted(const Record& record) { return record.state == State::persisted; }
-
-bool is_restart_point(const Ledger& ledger, const Record& record) {
-  return newest_fit(ledger, ledger.run(record.run), is_persisted) == &record;
+bool is_needed(const Ledger& ledger, const Record& writer) {
+  const auto borrows = [&](TxnId txn) { return may_have_data_of(ledger.at(txn), writer.version); };
+  return writer.readable() ||
+         std::ranges::any_of(ledger.run(writer.run).readable | std::views::values | std::views::reverse,
+                             borrows);
 }
 
-std::uint64_t samples_in(const Record& record) { return 1 + packs_of(record) / packs_per_sample; }
+void forget_failed_reads(Ledger& ledger, Record record, std::size_t count) {
+  record.failed_reads.erase(record.failed_reads.begin(),
+                            record.failed_reads.begin() + static_cast<std::ptrdiff_t>(count));
+  ledger.save(record);
+}
+
+/// The buffer has no copy to keep.
+bool is_hopeless(const Evidence::Row& reread) {
+  return reread.check && reread.check->has_failed_with(Errc::lost);
+}
 
 }  // namespace
 
-Portion sample_of(const Record& record, std::uint64_t random) {
-  const std::uint64_t samples = samples_in(record);
-  return {record.root, static_cast<std::uint32_t>(random % samples), static_cast<std::uint32_t>(samples)};
+void note_failed_read(Ledger& ledger, const format::SegmentRef& segment) {
+  const Record* known = ledger.find(segment.id.pack.txn);
+  if (known == nullptr || !segment.valid() || !known->root.valid() ||
+      known->failed_reads.size() >= most_failed_reads || std::ranges::count(known->failed_reads, segment) > 0)
+    return;
+  Record record = *known;
+  record.failed_reads.push_back(segment);
+  ledger.save(record);
 }
 
-PackAudit::PackAudit(CoordinatorState& state) : state_(state), kept_(kept_in_buffer(state.ledger)) {
-  for (const auto& [txn, record] : state.ledger.records()) {
-    if (!record.failed_reads.empty()) rereads_[txn];
-  }
-}
+PackAudit::PackAudit(CoordinatorState& state, Evidence& evidence)
+    : state_(state), evidence_(evidence), kept_(kept_in_buffer(state.ledger)) {}
 
-void PackAudit::advance() {
-  const Ledger& ledger = state_.ledger;
-  std::erase_if(borrowed_checked_, [&](TxnId txn) { return ledger.at(txn).state != State::committed; });
-  collect();
-  advance_rereads();
-  check_fallbacks();
-  review_losses();
-  for (auto& [txn, point] : exposed_) point.has_kept_failing |= keeps_failing(txn);
-  std::erase_if(exposed_, [this](const auto& entry) { return passes({entry.first, entry.second.call}); });
-  // A node's clock that is ahead must not make later terms pass over other new disks.
-  if (exposed_.empty() && ledger.cluster().emptied_seen_to < emptied_ && emptied_ <= state_.wall) {
-    ClusterRecord cluster = ledger.cluster();
-    cluster.emptied_seen_to = emptied_;
-    state_.ledger.save(cluster);
-  }
+void PackAudit::advance(const std::vector<Evidence::Ended>& ended) {
+  for (const Evidence::Ended& one : ended) follow_up(one);
+  start_rereads();
+  check_exposed();
   check_draining_heirs();
-  for (auto next = wanted_.begin(); next != wanted_.end();) {
-    const Record& record = ledger.at(*next++);
-    if (!is_persisted(record)) {
-      wanted_.erase(record.txn);
-    } else if (has_place(Scope::whole, record.loss.has_value()) && is_idle(record.txn)) {
-      start_whole(record);
+  start_mends();
+  start_samples();
+}
+
+void PackAudit::follow_up(const Evidence::Ended& ended) {
+  const Record& record = state_.ledger.at(ended.question.txn);
+  const PackFindings& findings = ended.findings;
+  if (!findings.lacking.empty() && !ended.had_loss && record.readable()) {
+    least_rest_ = rest_after_loss;
+    // The restart point may borrow what was found lacking.
+    const Record* point = persisted_point(state_.ledger, record.run);
+    if (point != nullptr && point != &record && point->base && !point->loss)
+      evidence_.want({findings.corrupt ? Kind::whole : Kind::sample, point->txn});
+  }
+  if (ended.question.kind == Kind::sample) {
+    sample_requests_ += findings.requests;
+    // Someone may have put the packs back.
+    if (ended.had_loss && findings.lacking.empty()) evidence_.want({Kind::whole, record.txn});
+  }
+  // One that was pruned meanwhile can have no loss, so it is read again.
+  if (ended.rereads > 0 && (record.readable() || !findings.corrupt))
+    forget_failed_reads(state_.ledger, record, ended.rereads);
+}
+
+void PackAudit::start_rereads() {
+  for (const std::set<TxnId> txns = state_.ledger.with_failed_reads(); const TxnId txn : txns) {
+    const Record& writer = state_.ledger.at(txn);
+    const Evidence::Row& row = evidence_.row({Kind::reread, txn});
+    if (is_hopeless(row) && row.task.failed_reads != writer.failed_reads)
+      evidence_.forget({Kind::reread, txn});
+    if (!is_needed(state_.ledger, writer))
+      forget_failed_reads(state_.ledger, writer, writer.failed_reads.size());
+    evidence_.start({Kind::reread, txn});
+  }
+}
+
+std::optional<Status> PackAudit::reread(TxnId txn) const {
+  if (!state_.ledger.with_failed_reads().contains(txn)) return Status{};
+  const Evidence::Row& row = evidence_.row({Kind::reread, txn});
+  if (is_hopeless(row) && row.task.failed_reads == state_.ledger.at(txn).failed_reads) return Status{};
+  return row.fails() ? std::optional(Status{Errc::unavailable, row.trouble().message}) : std::nullopt;
+}
+
+void PackAudit::start_mends() {
+  const Ledger& ledger = state_.ledger;
+  // What the buffer has of a lost version changes as nodes come and go.
+  if (upheavals_ != state_.roster.upheavals() && state_.roster.map().down_nodes().empty()) {
+    upheavals_ = state_.roster.upheavals();
+    for (const Record* record : only_buffered(ledger)) {
+      if (!record->draining_again()) evidence_.want({Kind::whole, record->txn});
     }
   }
   // The newest are the likeliest to be in the buffer.
   for (const TxnId txn : ledger.at_risk() | std::views::reverse) {
-    if (!has_place(Scope::whole, true)) break;
-    const Record& record = ledger.at(txn);
-    if (is_persisted(record) && record.draining_again() && is_idle(txn)) start_whole(record);
+    if (!evidence_.has_place(Kind::whole, true)) break;
+    if (ledger.at(txn).draining_again()) evidence_.start({Kind::whole, txn});
   }
-  start_samples();
 }
 
 void PackAudit::tell_kept() {
@@ -104,226 +135,6 @@ void PackAudit::tell_kept() {
   for (NodeId node = 0; node < state_.roster.size(); ++node) tell_kept(node);
 }
 
-bool PackAudit::checked_borrowed(const Record& record) {
-  if (!record.base || record.loss || borrowed_checked_.contains(record.txn)) return true;
-  if (!running_.contains(record.txn) && has_place(Scope::borrowed, false))
-    start(record, {.scope = Scope::borrowed});
-  return false;
-}
-
-std::vector<VersionId> PackAudit::may_prune(const std::string& run, const std::vector<VersionId>& due) {
-  const Ledger& ledger = state_.ledger;
-  const Record* fallback = fallback_of(ledger, run);
-  if (fallback == nullptr || fallback->loss) return due;
-  // One that has just been persisted is in the buffer, but what it borrows may not be.
-  const auto to_read = [&](bool fresh, const std::vector<VersionId>& pruned) {
-    return (fresh ? first_without_spare : first_to_read)(ledger, run, pruned);
-  };
-  bool fresh = just_whole_.contains(fallback->txn);
-  if (fresh && to_read(fresh, due) == reads_nothing) return due;
-  std::vector<VersionId> allowed;
-  if (const auto entry = settled_.find(run); entry != settled_.end()) {
-    const Doubt& settled = entry->second;
-    const Record& checked = ledger.at(settled.fallback);
-    if (&checked == fallback) {
-      allowed = due;
-    } else if (checked.archived() && !checked.unfit && fallback->version > settled.newest) {
-      // A quick run has persisted another by the end of each check.
-      std::ranges::set_intersection(due, settled.pruned, std::back_inserter(allowed));
-      fresh = true;
-    }
-    if (to_read(settled.fresh, allowed) < settled.reads_from) allowed.clear();
-  }
-  if (allowed != due) {
-    const auto versions = ledger.run(run).readable | std::views::reverse;
-    const auto newest =
-        std::ranges::find_if(versions, [&](const auto& one) { return is_persisted(ledger.at(one.second)); });
-    doubts_.try_emplace(
-        run, Doubt{state_.random(), fallback->txn, newest->first, fresh, to_read(fresh, due), due});
-  }
-  return allowed;
-}
-
-void PackAudit::check_fallbacks() {
-  just_whole_.clear();
-  settled_.clear();
-  const auto settle = [this](const std::string& run, const Doubt& doubt) {
-    if (const Record& fallback = state_.ledger.at(doubt.fallback); fallback.archived()) {
-      if (passes({.txn = fallback.txn, .call = doubt.call, .reads_from = doubt.reads_from})) {
-        settled_.emplace(run, doubt);
-      } else if (!keeps_failing(fallback.txn) || fallback_of(state_.ledger, run) == &fallback) {
-        return false;
-      }
-    }
-    checked_runs_.insert(run);
-    return true;
-  };
-  for (auto entry = doubts_.begin(); entry != doubts_.end();)
-    entry = settle(entry->first, entry->second) ? doubts_.erase(entry) : std::next(entry);
-}
-
-std::optional<Status> PackAudit::outcome(const query::CheckArchived& query) {
-  if (const auto old = requests_.find({query.txn, query.call});
-      old != requests_.end() && old->second.outcome && state_.now > old->second.good_until)
-    requests_.erase(old);
-  const auto [entry, fresh] =
-      requests_.try_emplace({query.txn, query.call}, Request{query.reads, query.reads_from});
-  entry->second.asked = state_.now;
-  if (fresh) wanted_.insert(query.txn);
-  const std::optional<Status> outcome = entry->second.outcome;
-  if (outcome) requests_.erase(entry);
-  return outcome;
-}
-
-bool PackAudit::passes(const query::CheckArchived& query) {
-  if (!state_.ledger.at(query.txn).archived()) return true;
-  if (const auto checked = outcome(query)) return checked->ok() || archive::in_cold_storage(*checked);
-  requests_.at({query.txn, query.call}).patient = true;
-  if (is_idle(query.txn)) wanted_.insert(query.txn);
-  return false;
-}
-
-void PackAudit::describe(Health& health) const {
-  describe_archive_losses(state_.ledger, health);
-  describe_rereads(health);
-  health.versions_awaiting_repair +=
-      std::ranges::count(exposed_ | std::views::values, false, &Exposed::has_spares);
-  std::size_t named = 0;
-  for (const auto& [txn, check] : running_ | std::views::reverse) {
-    if (!check.spread.fails()) continue;
-    const Record& record = state_.ledger.at(txn);
-    const Status trouble = check.spread.trouble();
-    health.archive_fails |= check.scope != Scope::sample && !check.mends && stands_still(txn);
-    // No upload has helped, or none gets in.
-    health.archive_fails |=
-        check.mends && record.loss && record.loss->corrupt && check.spread.keeps_failing();
-    if (check.scope == Scope::sample) {
-      if (trouble.code == Errc::unavailable && !check.spread.keeps_failing()) continue;
-      health.problems.push_back(
-          fmt::format("the archive does not show {}: {}", name_of(record), trouble.message));
-      health.archive_fails |= check.spread.keeps_failing() && is_restart_point(state_.ledger, record);
-    } else if (++named <= most_listed) {
-      const char* checked =
-          check.scope == Scope::whole ? "checked in the archive" : "checked for what it borrows";
-      health.problems.push_back(fmt::format("{} cannot be {} yet, and is being retried; its last failure: {}",
-                                            name_of(record), check.mends ? "drained again" : checked,
-                                            trouble.message));
-    }
-  }
-}
-
-std::ranges::subrange<PackAudit::Requests::iterator> PackAudit::requests_for(TxnId txn) {
-  return {requests_.lower_bound({txn, 0}), requests_.upper_bound({txn, UINT64_MAX})};
-}
-
-bool PackAudit::has_place(Scope scope, bool mends) {
-  const Places& taken = places_[{scope, mends}];
-  return taken.recent < most_recent && taken.sound < most_sound;
-}
-
-bool PackAudit::is_idle(TxnId txn) const {
-  const auto running = running_.find(txn);
-  return running == running_.end() || running->second.scope == Scope::sample;
-}
-
-void PackAudit::start(const Record& record, CheckTask task) {
-  task.suspects = suspects_in(record.run);
-  const bool sample = task.scope == Scope::sample;
-  if (!sample && record.base) task.corrupt = corrupt_writers(state_.ledger, record.run);
-  const Portion slice = sample_of(record, state_.random());
-  // Every portion of a small table reads all of it, so only uploads are cut finely.
-  const std::size_t nodes = state_.roster.up_nodes().size();
-  const bool moves_data = task.mends || task.reads || task.reads_evicted || !task.corrupt.empty();
-  const std::size_t parts =
-      moves_data ? std::min(nodes, packs_of(record)) : std::min(nodes, samples_in(record));
-  const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
-                                          record.base ? record.totals.bytes / limits::segment_bytes : 0);
-  // With nothing to read or mend, a large version needs only a look, which can go by listings.
-  const std::uint32_t lookers = look_parts(record, nodes);
-  const bool looks = task.scope == Scope::whole && !moves_data && task.suspects.empty() && lookers > 1;
-  const auto make = [=, &ledger = state_.ledger, txn = record.txn](const Portion& portion) {
-    CheckTask part = task;
-    part.portion = sample ? slice : portion;
-    if (!looks) return part;
-    return CheckTask{.portion = look_portion(ledger.at(txn), portion.part, portion.parts),
-                     .scope = Scope::look,
-                     .log_end = ledger.cluster().log_position};
-  };
-  Spread spread = sample || looks ? Spread(record.root, 0, looks ? lookers : 1, make)
-                                  : Spread(record.root, segments, parts, make);
-  running_.erase(record.txn);
-  Places& taken = places_[{task.scope, task.mends}];
-  ++taken.sound;
-  ++taken.recent;
-  running_
-      .emplace(record.txn,
-               Check{task.scope, task.mends, std::move(spread), state_.now, task.only_of != TxnId::none})
-      .first->second.spread.advance(state_.tasks, state_.now);
-}
-
-void PackAudit::start_whole(const Record& record) {
-  // An archive that has no log, or an older one, takes packs too, and yet could not give the version. So a
-  // mend waits until the log has taken the loss.
-  if (record.loss && record.published < record.revision) return;
-  CheckTask task{.mends = record.loss.has_value(), .reads = record.loss && record.loss->corrupt};
-  task.reads_exposed = exposed_.contains(record.txn);
-  VersionId reads_from = reads_nothing;
-  for (auto& [key, request] : requests_for(record.txn)) {
-    task.reads |= request.reads && !request.outcome;
-    if (!request.outcome) reads_from = std::min(reads_from, request.reads_from);
-    if (!request.outcome) task.confirms_up_to = state_.ledger.cluster().log_position;
-    request.started = true;
-    request.began = state_.now;
-  }
-  task.reads_evicted = reads_from != reads_nothing;
-  if (task.reads_evicted && record.borrowed) {
-    const auto& attempts = state_.ledger.run(record.run).attempts;
-    for (const auto& [lender, bytes] : *record.borrowed) {
-      if (const auto tried = attempts.find(lender); lender < reads_from && tried != attempts.end())
-        task.unread.insert(tried->second.back());
-    }
-  }
-  wanted_.erase(record.txn);
-  start(record, std::move(task));
-}
-
-void PackAudit::start_samples() {
-  const auto is_sample = [](const auto& entry) {
-    return entry.second.scope == Scope::sample && !entry.second.spread.fails();
-  };
-  if (!to_sample_.empty() || std::ranges::any_of(running_, is_sample)) {
-    sampled_at_ = state_.now;
-  } else if (state_.now - sampled_at_ >=
-             std::max(least_rest_, static_cast<std::int64_t>(sample_requests_) * rest_per_request)) {
-    sampled_at_ = state_.now;
-    least_rest_ = usual_rest;
-    sample_requests_ = 0;
-    std::erase_if(requests_,
-                  [&](const auto& entry) { return state_.now - entry.second.asked > request_life; });
-    choose_samples();
-  }
-  for (; !to_sample_.empty() && has_place(Scope::sample, false); to_sample_.pop_front()) {
-    const Record& record = state_.ledger.at(to_sample_.front());
-    if (!is_persisted(record) || running_.contains(record.txn)) continue;
-    // A sample reads only the suspects, so without them it cannot tell that wrong bytes have been put right.
-    if (record.loss && record.loss->corrupt && !suspects_.contains(record.run)) {
-      wanted_.insert(record.txn);
-    } else {
-      start(record, {.scope = Scope::sample});
-    }
-  }
-}
-
-// What the buffer has of a lost version changes as nodes come and go.
-void PackAudit::review_losses() {
-  const NodeSessions& roster = state_.roster;
-  if (upheavals_ == roster.upheavals() || !roster.map().down_nodes().empty()) return;
-  upheavals_ = roster.upheavals();
-  for (const Record* record : only_buffered(state_.ledger)) {
-    if (!record->draining_again()) wanted_.insert(record->txn);
-  }
-}
-
 // New disks take persisted shards as surely as an eviction does, so the last to spare is followed by a
 // read-back. Nodes must be able to restart in turn in an outage, so there the shards are rebuilt instead.
 void PackAudit::guard_exposed(bool in_outage) {
@@ -338,7 +149,7 @@ void PackAudit::guard_exposed(bool in_outage) {
       emptied_ = std::max(emptied_ + 1ms, state_.wall);
   }
   for (auto run = ledger.runs().begin(); emptied_ > before && run != ledger.runs().end(); ++run) {
-    const Record* point = newest_fit(ledger, run->second, is_persisted);
+    const Record* point = persisted_point(ledger, run->first);
     if (point != nullptr &&
         ledger.at(run->second.attempts.begin()->second.front()).times.decided < emptied_ &&
         (point->base || point->times.decided < emptied_))
@@ -354,6 +165,20 @@ void PackAudit::guard_exposed(bool in_outage) {
   }
 }
 
+void PackAudit::check_exposed() {
+  for (auto& [txn, point] : exposed_)
+    point.has_kept_failing |= evidence_.row({Kind::whole, txn}).keeps_failing();
+  std::erase_if(exposed_, [this](const auto& entry) {
+    return evidence_.passes({.query = {entry.first, entry.second.call}, .exposed = true});
+  });
+  // A node's clock that is ahead must not make later terms pass over other new disks.
+  if (exposed_.empty() && state_.ledger.cluster().emptied_seen_to < emptied_ && emptied_ <= state_.wall) {
+    ClusterRecord cluster = state_.ledger.cluster();
+    cluster.emptied_seen_to = emptied_;
+    state_.ledger.save(cluster);
+  }
+}
+
 // Its own check may be long past, or not come until its drain begins.
 void PackAudit::check_draining_heirs() {
   const Ledger& ledger = state_.ledger;
@@ -361,18 +186,31 @@ void PackAudit::check_draining_heirs() {
     const auto* change = std::get_if<event::LossChanged>(&event);
     if (change == nullptr || !change->record.loss || change->record.draining_again()) continue;
     const Record* point = restart_point(ledger, ledger.run(change->record.run));
-    if (point == nullptr || !point->base) continue;
+    if (point == nullptr || !point->base || point->loss) continue;
     for (const TxnId lender : writers_of_loss(ledger, change->record)) {
-      if (ledger.at(lender).times.persisted > 0ms) doubted_loans_.emplace(point->txn, lender);
+      if (ledger.at(lender).times.persisted > 0ms) evidence_.want({Kind::borrowed, point->txn, lender});
     }
   }
-  std::erase_if(doubted_loans_, [&](const auto& loan) {
-    const Record& heir = ledger.at(loan.first);
-    if (heir.state != State::committed || heir.loss) return true;
-    if (running_.contains(heir.txn) || !has_place(Scope::borrowed, false)) return false;
-    start(heir, {.scope = Scope::borrowed, .only_of = loan.second});
-    return true;
-  });
+}
+
+void PackAudit::start_samples() {
+  const auto is_sound = [](const auto& entry) { return entry.second.check && !entry.second.fails(); };
+  if (!to_sample_.empty() || std::ranges::any_of(evidence_.rows(Kind::sample), is_sound)) {
+    sampled_at_ = state_.now;
+  } else if (state_.now - sampled_at_ >=
+             std::max(least_rest_, static_cast<std::int64_t>(sample_requests_) * rest_per_request)) {
+    sampled_at_ = state_.now;
+    least_rest_ = usual_rest;
+    sample_requests_ = 0;
+    choose_samples();
+  }
+  for (; !to_sample_.empty() && evidence_.has_place(Kind::sample); to_sample_.pop_front()) {
+    const Record& record = state_.ledger.at(to_sample_.front());
+    // A sample reads only the suspects, so without them it cannot tell that wrong bytes have been put right.
+    const bool reads = record.loss && record.loss->corrupt && !evidence_.has_suspects(record.run);
+    if (!reads) evidence_.start({Kind::sample, record.txn});
+    if (reads && !evidence_.row({Kind::whole, record.txn}).check) evidence_.want({Kind::whole, record.txn});
+  }
 }
 
 // Restart points come first. A purge by age takes the oldest first, so that does not wait for its turn.
@@ -382,17 +220,14 @@ void PackAudit::choose_samples() {
     if (record != nullptr && std::ranges::count(to_sample_, record->txn) == 0)
       to_sample_.push_back(record->txn);
   };
-  const auto choose_restart_point = [&](const std::string& run) {
-    choose(newest_fit(ledger, ledger.run(run), is_persisted));
-  };
   auto whole = ledger.persisted() | std::views::values |
                std::views::transform([&](TxnId txn) { return &ledger.at(txn); }) |
                std::views::filter(&Record::archived);
-  if (!whole.empty()) choose_restart_point(whole.back()->run);
+  if (!whole.empty()) choose(persisted_point(ledger, whole.back()->run));
 
   auto run = ledger.runs().upper_bound(sampled_run_);
   for (std::size_t left = runs_per_round; run != ledger.runs().end() && left > 0; ++run, --left)
-    choose_restart_point(sampled_run_ = run->first);
+    choose(persisted_point(ledger, sampled_run_ = run->first));
   if (run == ledger.runs().end()) sampled_run_.clear();
 
   if (!whole.empty()) choose(whole.front());
@@ -404,93 +239,47 @@ void PackAudit::choose_samples() {
   if (next == ledger.persisted().end()) sampled_up_to_ = {};
 }
 
-void PackAudit::collect() {
-  places_.clear();
-  failing_samples_ = 0;
-  if (running_.empty()) return;
-  const Millis mend_rest = state_.roster.map().down_nodes().empty() ? 0ms : mend_rest_with_node_down;
-  for (auto entry = running_.begin(); entry != running_.end();) {
-    auto& [txn, check] = *entry;
-    const Record& record = state_.ledger.at(txn);
-    const bool rests = check.scope != Scope::borrowed && check.spread.keeps_failing();
-    const Millis rest = check.mends ? mend_rest : rests ? failing_rest : 0ms;
-    bool ended = !record.readable();
-    if (!ended && check.spread.advance(state_.tasks, state_.now, rest)) {
-      conclude(record, check);
-      ended = true;
-    } else if (check.spread.fails()) {
-      ended |= !goes_on(record, check);
-    } else if (!ended) {
-      Places& taken = places_[{check.scope, check.mends}];
-      ++taken.sound;
-      taken.recent += state_.now - check.began < recent_for ? 1 : 0;
+bool PackAudit::doubts_archive() const {
+  return !exposed_.empty() ||
+         std::ranges::any_of(evidence_.rows(Kind::sample) | std::views::values, &Evidence::Row::fails);
+}
+
+void PackAudit::describe(Health& health) const {
+  const Ledger& ledger = state_.ledger;
+  describe_archive_losses(ledger, health);
+  health.versions_awaiting_repair +=
+      std::ranges::count(exposed_ | std::views::values, false, &Exposed::has_spares);
+  for (std::size_t named = 0; const TxnId txn : ledger.with_failed_reads() | std::views::reverse) {
+    if (ledger.at(txn).state == State::committed || ledger.at(txn).draining_again()) continue;
+    const Evidence::Row& row = evidence_.row({Kind::reread, txn});
+    health.archive_fails |= is_hopeless(row) || row.keeps_failing();
+    if (++named > most_listed) continue;
+    health.problems.push_back(fmt::format(
+        "a read of {} from the archive has failed, {}{}{}", name_of(ledger.at(txn)),
+        is_hopeless(row) ? "and the buffer has no copy" : "so it is not evicted until another succeeds",
+        row.fails() ? ": " : "", row.trouble().message));
+  }
+  for (std::size_t named = 0; const Kind kind : {Kind::borrowed, Kind::whole}) {
+    for (const auto& [question, row] : evidence_.rows(kind) | std::views::reverse) {
+      if (!row.fails()) continue;
+      const Record& record = ledger.at(question.txn);
+      // With wrong bytes, no upload has helped, or none gets in.
+      health.archive_fails |= row.task.mends ? record.loss && record.loss->corrupt && row.keeps_failing()
+                                             : row.stands_still(state_.now);
+      if (++named > most_listed) continue;
+      const char* checked = kind == Kind::whole ? "checked in the archive" : "checked for what it borrows";
+      health.problems.push_back(fmt::format("{} cannot be {} yet, and is being retried; its last failure: {}",
+                                            name_of(record), row.task.mends ? "drained again" : checked,
+                                            row.trouble().message));
     }
-    entry = ended ? running_.erase(entry) : std::next(entry);
   }
-}
-
-bool PackAudit::goes_on(const Record& record, const Check& check) {
-  if (check.scope == Scope::borrowed) return true;
-  if (check.scope == Scope::whole) {
-    // A client asks again for as long as it cares, and a new request needs a new check.
-    const bool awaited = answer(record.txn, check.spread.trouble()) && !wanted_.contains(record.txn);
-    return check.mends ? record.draining_again() : awaited;
+  for (const auto& [question, row] : evidence_.rows(Kind::sample) | std::views::reverse) {
+    if (!row.fails() || (row.trouble().code == Errc::unavailable && !row.keeps_failing())) continue;
+    const Record& record = ledger.at(question.txn);
+    health.problems.push_back(
+        fmt::format("the archive does not show {}: {}", name_of(record), row.trouble().message));
+    health.archive_fails |= row.keeps_failing() && persisted_point(ledger, record.run) == &record;
   }
-  const std::size_t most = most_failing_samples * (is_restart_point(state_.ledger, record) ? 2 : 1);
-  if (failing_samples_ >= most || archive::in_cold_storage(check.spread.trouble())) return false;
-  ++failing_samples_;
-  return true;
-}
-
-void PackAudit::warn_heirs(const Record& record, const PackFindings& findings) {
-  if (findings.corrupt || (!findings.lacking.empty() && !record.loss)) {
-    std::set<format::PackId>& suspects = suspects_[record.run];
-    if (suspects.size() > 3 * most_suspects) suspects.clear();
-    std::ranges::copy(findings.lacking | std::views::take(most_suspects),
-                      std::inserter(suspects, suspects.end()));
-  }
-  if (!findings.lacking.empty() && !record.loss) {
-    least_rest_ = rest_after_loss;
-    const Record* point = newest_fit(state_.ledger, state_.ledger.run(record.run), is_persisted);
-    if (point != nullptr && point != &record && point->base && !point->loss)
-      findings.corrupt ? void(wanted_.insert(point->txn)) : to_sample_.push_front(point->txn);
-  }
-}
-
-void PackAudit::conclude(const Record& record, const Check& check) {
-  const PackFindings& findings = check.spread.findings();
-  warn_heirs(record, findings);
-  if (findings.lacking.empty() && check.mends) suspects_.erase(record.run);
-  switch (check.scope) {
-    case Scope::sample:
-      sample_requests_ += findings.requests;
-      // Someone may have put the packs back.
-      if (record.loss && findings.lacking.empty()) wanted_.insert(record.txn);
-      break;
-    case Scope::borrowed:
-      if (!check.partial) borrowed_checked_.insert(record.txn);
-      break;
-    default:
-      answer(record.txn, {});
-  }
-  record_findings(state_, record.txn, findings, check.mends);
-}
-
-bool PackAudit::answer(TxnId txn, const Status& status) {
-  const bool failed = !status.ok() && !archive::in_cold_storage(status);
-  bool awaited = false;
-  bool answered = false;
-  for (auto& [key, request] : requests_for(txn)) {
-    if (!request.started || request.outcome) continue;
-    if (failed && request.patient && state_.now - request.asked < least_outcome_life) {
-      awaited = true;
-      continue;
-    }
-    answered = true;
-    request.outcome = status;
-    request.good_until = state_.now + std::max(least_outcome_life, state_.now - request.began);
-  }
-  return awaited && !answered;
 }
 
 }  // namespace cairn::commit

@@ -165,7 +165,8 @@ std::set<TxnId> VersionDrains::unreadable(bool archive_answers) const {
   for (const auto& [txn, drain] : drains_) {
     if (drain.uploads
             ? drain.uploads->has_failed_with(Errc::lost) || drain.uploads->cannot_read(state_.roster.map())
-            : drain.phase == Phase::unchecked && archive_answers && pack_audit_.stands_still(txn))
+            : drain.phase == Phase::unchecked && archive_answers &&
+                  evidence_.row({Evidence::Kind::borrowed, txn}).stands_still(state_.now))
       txns.insert(txn);
   }
   return txns;
@@ -185,7 +186,9 @@ void VersionDrains::check_borrowed() {
       const Record* base = record.base ? state_.ledger.find(record.base->txn) : nullptr;
       const bool lent = base == nullptr || base->state != State::committed ||
                         (base->run == record.run && !giving_way_.contains(base->txn));
-      const bool checked = lent && !held_up.contains(record.run) && pack_audit_.checked_borrowed(record);
+      const bool checked =
+          lent && !held_up.contains(record.run) &&
+          (!record.base || record.loss || evidence_.ask({Evidence::Kind::borrowed, txn}) > 0ms);
       Drain& drain = drains_.at(txn);
       if (drain.is_drained()) drain.enter(checked ? Phase::drained : Phase::unchecked);
       in_archive = drain.is_drained() && lent;
@@ -219,7 +222,7 @@ bool VersionDrains::may_be_logged(const Record& record) const {
 }
 
 void VersionDrains::repeat(TxnId txn) {
-  pack_audit_.doubt_borrowed(txn);
+  evidence_.forget({Evidence::Kind::borrowed, txn});
   const auto drain = drains_.find(txn);
   if (drain == drains_.end()) return;  // It has been given up meanwhile.
   drain->second.enter(Phase::waiting);

@@ -6,18 +6,18 @@
 #include "commit/core/drain_meter.hpp"
 #include "commit/core/state.hpp"
 #include "commit/drain/drain_pauses.hpp"
-#include "commit/drain/pack_audit.hpp"
+#include "commit/drain/evidence.hpp"
 
 namespace cairn::commit {
 
 class VersionDrains {
  public:
-  VersionDrains(CoordinatorState& state, DrainMeter& meter, PackAudit& pack_audit)
-      : state_(state), meter_(meter), pack_audit_(pack_audit) {}
+  VersionDrains(CoordinatorState& state, DrainMeter& meter, Evidence& evidence)
+      : state_(state), meter_(meter), evidence_(evidence) {}
 
   /// Starts and collects uploads.
   void advance(bool repairing, bool archive_answers);
-  /// Has what they borrow checked. Call it after the audit has advanced.
+  /// Has what they borrow checked. Call it after the evidence has advanced.
   void check_borrowed();
   void stop();
   /// Whether this term or an earlier one may have started to upload it.
@@ -72,7 +72,7 @@ class VersionDrains {
 
   CoordinatorState& state_;
   DrainMeter& meter_;
-  PackAudit& pack_audit_;
+  Evidence& evidence_;
   std::map<TxnId, Drain> drains_;  ///< The unpersisted versions that have had a turn in this term.
   std::uint64_t inherited_up_to_ = state_.ledger.last_order();  ///< Earlier terms committed these.
   std::set<TxnId> giving_way_;  ///< See overtaking.hpp. Some may have had no turn.

@@ -107,6 +107,11 @@ const Record* restart_point(const Ledger& ledger, const Ledger::Run& run) {
   return RunLine(ledger, run).newest_fit();
 }
 
+const Record* persisted_point(const Ledger& ledger, const std::string& run) {
+  return newest_fit(ledger, ledger.run(run),
+                    [](const Record& record) { return record.state == State::persisted; });
+}
+
 const Record* version_at(const Ledger& ledger, const Ledger::Run& run, std::int64_t step) {
   return newest_fit(ledger, run, [step](const Record& record) { return record.step == step; });
 }

@@ -57,6 +57,8 @@ const Record* newest_fit(const Ledger& ledger, const Ledger::Run& run,
                          const std::function<bool(const Record&)>& wanted);
 /// The same among all.
 const Record* restart_point(const Ledger& ledger, const Ledger::Run& run);
+/// The same among those that are persisted.
+const Record* persisted_point(const Ledger& ledger, const std::string& run);
 /// The same among those with that step.
 const Record* version_at(const Ledger& ledger, const Ledger::Run& run, std::int64_t step);
 

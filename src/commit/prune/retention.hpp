@@ -2,9 +2,8 @@
 #pragma once
 
 #include "commit/core/state.hpp"
-#include "commit/drain/pack_audit.hpp"
 #include "commit/protocol/queries.hpp"
-#include "commit/prune/stand_ins.hpp"
+#include "commit/prune/prune_guard.hpp"
 
 namespace cairn::commit {
 
@@ -31,8 +30,8 @@ PruneReport prune_planned(CoordinatorState& state, const query::Prune& order, co
 /// If the new rule could take a version that an earlier one kept, or may have kept before a recovery, it
 /// applies only to later versions.
 void replace_rule(CoordinatorState& state, const std::string& run, const std::optional<Retention>& keep);
-/// Prunes the runs that have a rule and have changed since the last call, once the audit knows that the
+/// Prunes the runs that have a rule and have changed since the last call, once the guard knows that the
 /// archive still has what each keeps.
-void apply_rules(CoordinatorState& state, PackAudit& audit, StandIns& stand_ins);
+void apply_rules(CoordinatorState& state, PruneGuard& guard);
 
 }  // namespace cairn::commit

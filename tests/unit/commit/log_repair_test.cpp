@@ -218,7 +218,8 @@ TEST_F(PurgedLog, AnOldTestimonyBringsNoPurgedVersionBack) {
 
 TEST_F(PurgedLog, AnIdleClusterKeepsItsLastEntryYoung) {
   CoordinatorState state({}, Ledger(rig.catalog));
-  LogRepair repair(state);
+  Evidence evidence(state);
+  LogRepair repair(state, evidence);
   state.now = 5h;
   repair.advance(false);
   EXPECT_FALSE(repair.wants_entry());

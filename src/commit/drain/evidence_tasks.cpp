@@ -1,0 +1,98 @@
+// What nodes do for each of the table's questions, and how many share it.
+#include "commit/core/look_portions.hpp"
+#include "commit/drain/evidence.hpp"
+#include "commit/ledger/losses.hpp"
+
+namespace cairn::commit {
+namespace {
+
+using Scope = CheckTask::Scope;
+
+constexpr std::uint64_t packs_per_sample = 1024;
+
+/// As deep as the deepest call that waits.
+CheckTask whole_task(const Ledger& ledger, const Record& record, const Evidence::Row& row) {
+  CheckTask task{.mends = record.loss.has_value(), .reads = record.loss && record.loss->corrupt};
+  VersionId reads_from = reads_nothing;
+  for (const Evidence::Call& call : row.calls | std::views::values) {
+    if (call.outcome) continue;
+    task.reads |= call.query.reads;
+    task.reads_exposed |= call.exposed;
+    task.confirms_up_to = ledger.cluster().log_position;
+    reads_from = std::min(reads_from, call.query.reads_from);
+  }
+  task.reads_evicted = reads_from != reads_nothing;
+  if (!task.reads_evicted || !record.borrowed) return task;
+  const auto& attempts = ledger.run(record.run).attempts;
+  for (const auto& [lender, bytes] : *record.borrowed) {
+    if (const auto tried = attempts.find(lender); lender < reads_from && tried != attempts.end())
+      task.unread.insert(tried->second.back());
+  }
+  return task;
+}
+
+}  // namespace
+
+CheckTask Evidence::task_for(const Question& question, const Row& row) const {
+  const Ledger& ledger = state_.ledger;
+  const Record& record = ledger.at(question.txn);
+  CheckTask task{.scope = Scope::sample};
+  switch (question.kind) {
+    case Kind::reread:
+      // Only a readable version can have a loss. The checks of a pruned one's heirs read its suspects.
+      return {.scope = Scope::reread,
+              .reads = true,
+              .log_end = ledger.cluster().log_position,
+              .judges = record.readable(),
+              .failed_reads = record.failed_reads};
+    case Kind::verdict:
+      return {.scope = Scope::sample, .judges = true};
+    case Kind::borrowed:
+      task = {.scope = Scope::borrowed, .only_of = question.lender};
+      break;
+    case Kind::whole:
+      task = whole_task(ledger, record, row);
+      break;
+    case Kind::sample:
+      break;
+  }
+  if (record.base && task.scope != Scope::sample) task.corrupt = corrupt_writers(ledger, record.run);
+  if (const auto known = suspects_.find(record.run); known != suspects_.end()) task.suspects = known->second;
+  for (const TxnId txn : ledger.with_failed_reads()) {
+    if (ledger.at(txn).run != record.run) continue;
+    for (const format::SegmentRef& segment : ledger.at(txn).failed_reads)
+      task.suspects.insert(segment.id.pack);
+  }
+  return task;
+}
+
+Spread Evidence::spread_for(const Record& record, const CheckTask& task) {
+  const auto in_parts = [&](std::uint32_t parts, const CheckTask& each, auto portion_of) {
+    return Spread(record.root, 0, parts, [part = each, portion_of](const Portion& portion) mutable {
+      return part.portion = portion_of(portion), part;
+    });
+  };
+  const std::size_t nodes = state_.roster.up_nodes().size();
+  const auto samples = static_cast<std::uint32_t>(1 + packs_of(record) / packs_per_sample);
+  if (task.scope == Scope::reread) return in_parts(1, task, std::identity());
+  if (task.scope == Scope::sample) {
+    const Portion slice{record.root, static_cast<std::uint32_t>(state_.random() % samples), samples};
+    return in_parts(1, task, [slice](const Portion&) { return slice; });
+  }
+  // With nothing to read or mend, a large version needs only a look, which can go by listings.
+  const bool moves_data = task.mends || task.reads || task.reads_evicted || !task.corrupt.empty();
+  const std::uint32_t lookers = look_parts(record, nodes);
+  if (task.scope == Scope::whole && !moves_data && !task.reads_exposed && task.suspects.empty() &&
+      lookers > 1) {
+    return in_parts(
+        lookers, {.scope = Scope::look, .log_end = state_.ledger.cluster().log_position},
+        [&record](const Portion& portion) { return look_portion(record, portion.part, portion.parts); });
+  }
+  // Every portion of a small table reads all of it, so only those that move data are cut finely.
+  const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
+                                          record.base ? record.totals.bytes / limits::segment_bytes : 0);
+  return {record.root, segments, std::min<std::size_t>(nodes, moves_data ? packs_of(record) : samples),
+          [part = task](const Portion& portion) mutable { return part.portion = portion, part; }};
+}
+
+}  // namespace cairn::commit
