@@ -62,12 +62,15 @@ std::uint32_t Flight::repeats() const {
   for (std::size_t place = 0; place < places_.size(); ++place) {
     if ((sent_ >> place & 1) != 0) shards |= 1U << shard_of(place).value();
   }
-  return std::popcount(sent_) - std::popcount(shards);
+  return freed_ + std::popcount(sent_) - std::popcount(shards);
+}
+
+bool Flight::is_long(Instant::duration time) const {
+  return half_synced_ && time >= stuck_grace + stuck_factor * transfers_[transfers_.size() / 2];
 }
 
 bool Flight::is_stuck(const Place& place, Instant now) const {
-  return place.silent || (half_synced_ && now - place.since >=
-                                              stuck_grace + stuck_factor * transfers_[transfers_.size() / 2]);
+  return place.silent || is_long(now - place.since);
 }
 
 Flight::Need Flight::need_of(const Map& map, std::uint32_t shard, Instant now) const {
@@ -105,6 +108,49 @@ bool Flight::has_sound_spare(const Map& map, std::uint32_t shard) const {
                              [&](std::size_t place) { return !is_broken(map, places_[place]); });
 }
 
+std::set<std::uint32_t> Flight::guests_in_way_of(const Map& map, std::uint32_t shard) const {
+  std::set<std::uint32_t> guests;
+  for (std::size_t place = shards_; may_detour(map, shard) && place < places_.size(); ++place) {
+    const Place& spare = places_[place];
+    if (spare.step != Step::synced || !map.takes_new_segments(spare.node)) continue;
+    const std::uint32_t guest = shard_of(place).value();
+    const Place& own = places_[guest];
+    commit::Seating freed = seating_;
+    freed.seat(spare.slot, std::nullopt);
+    if (!is_broken(map, own) && map.write_weight(own.node) == commit::Weight::full &&
+        freed.admits(map, spare.slot, shard))
+      guests.insert(guest);
+  }
+  return guests;
+}
+
+std::set<std::uint32_t> Flight::guests_to_send_home(const Map& map, Instant now) const {
+  std::set<std::uint32_t> guests;
+  int wanted = 0;
+  for (std::uint32_t shard = 0; shard < shards_; ++shard) {
+    const Place& own = places_[shard];
+    if (synced(shard) && own.step == Step::sending && !is_stuck(own, now)) --wanted;
+    const Need need = need_of(map, shard, now);
+    const bool stranded = need != Need::none && is_broken(map, own) && !has_sound_spare(map, shard);
+    if (!stranded && (need == Need::none || !is_long(now - last_synced_))) continue;
+    ++wanted;
+    guests.merge(guests_in_way_of(map, shard));
+  }
+  return wanted > 0 ? guests : std::set<std::uint32_t>();
+}
+
+void Flight::free_spares(std::uint32_t shard, Instant now) {
+  for (std::size_t place = shards_; places_[shard].step == Step::synced && place < places_.size(); ++place) {
+    Place& spare = places_[place];
+    if (spare.step != Step::synced || shard_of(place) != shard) continue;
+    seating_.seat(spare.slot, std::nullopt);
+    spare.step = Step::idle;
+    spare.since = last_synced_ = now;
+    sent_ &= ~(1U << place);
+    ++freed_;
+  }
+}
+
 std::vector<std::size_t> Flight::make_offers(const Map& map, Instant now) {
   std::vector<std::size_t> offers;
   const auto offer = [&](std::size_t number) {
@@ -135,6 +181,7 @@ std::vector<std::size_t> Flight::make_offers(const Map& map, Instant now) {
       if (std::ranges::count_if(spares, hopeful) < offers_per_shard) offer(spare);
     }
   }
+  std::ranges::for_each(guests_to_send_home(map, now), offer);
   return offers;
 }
 
@@ -152,6 +199,7 @@ std::optional<std::uint32_t> Flight::take_turn(const Map& map, std::size_t numbe
     greatest = need;
     taken = shard;
   }
+  if (!taken && !is_spare(number) && guests_to_send_home(map, now).contains(number)) taken = number;
   place.step = taken ? Step::sending : Step::idle;
   place.since = now;
   if (!taken) return std::nullopt;
@@ -181,7 +229,7 @@ void Flight::take_answer(std::size_t number, Result<protocol::Stored> answer, In
   place.step = Step::synced;
   place.boot = answer.value().boot;
   const std::uint32_t shard = shard_of(number).value();
-  if (synced(shard)) return;
+  if (synced(shard)) return free_spares(shard, now);
   synced_ |= 1U << shard;
   last_synced_ = now;
   transfers_.insert(std::ranges::upper_bound(transfers_, now - place.since), now - place.since);
@@ -219,7 +267,7 @@ bool Flight::may_leave_out(const Map& map, std::uint32_t shard, Instant now) {
   // The way from this writer alone may be slow.
   const bool overdue =
       now - std::max(last_synced_, own.last_evicting) >= slow_grace + (last_synced_ - began_);
-  if (!overdue && has_sound_spare(map, shard)) return false;
+  if (!overdue && (has_sound_spare(map, shard) || !guests_in_way_of(map, shard).empty())) return false;
   if (is_written_off(map, own)) return true;
   // Repair would find no room there either.
   if (own.awaits_drain) return false;

@@ -40,7 +40,9 @@ class Flight {
   const format::SegmentRef& segment() const { return segment_; }
   const std::vector<Place>& places() const { return places_; }
   bool is_spare(std::size_t place) const { return place >= shards_; }
-  /// The only one that the place may get. A spare has none until its first turn.
+  /// Whether an offer to it goes ahead of its node's line, as the segment is late already.
+  bool is_urgent(std::size_t place) const { return is_spare(place) || synced(place); }
+  /// The only one that the place may get. A spare has none until its turn.
   std::optional<std::uint32_t> shard_of(std::size_t place) const {
     return seating_.shard_in(places_[place].slot);
   }
@@ -79,12 +81,20 @@ class Flight {
   enum class Need : std::uint8_t { none, stuck, waiting, failed };
 
   Need need_of(const Map& map, std::uint32_t shard, Instant now) const;
+  /// Whether a transfer that takes so long is stuck.
+  bool is_long(Instant::duration time) const;
   bool is_stuck(const Place& place, Instant now) const;
   bool may_detour(const Map& map, std::uint32_t shard) const;
   /// The spares that have been sent the shard, or may be.
   std::vector<std::size_t> spares_for(const Map& map, std::uint32_t shard) const;
   /// Whether one of those has given no cause for doubt.
   bool has_sound_spare(const Map& map, std::uint32_t shard) const;
+  /// A guest is a shard on a spare. These could go to their own nodes after all, and so free a spare for it.
+  std::set<std::uint32_t> guests_in_way_of(const Map& map, std::uint32_t shard) const;
+  /// Those of the shards that get nowhere. A stripe that lacked one would be lost with any two more nodes.
+  std::set<std::uint32_t> guests_to_send_home(const Map& map, Instant now) const;
+  /// Once its own node has it too.
+  void free_spares(std::uint32_t shard, Instant now);
   bool may_leave_out(const Map& map, std::uint32_t shard, Instant now);
   void suspect(NodeId node, Millis time) { suspects_[node] = std::max(suspects_[node], time); }
 
@@ -96,6 +106,7 @@ class Flight {
   Suspects suspects_;
   std::uint32_t synced_ = 0;  ///< A bit for each shard.
   std::uint32_t sent_ = 0;    ///< A bit for each place that has been sent one, and has not refused it.
+  std::uint32_t freed_ = 0;   ///< How often a spare was freed. It keeps its guest, which no longer counts.
   std::vector<Instant::duration> transfers_;  ///< From each synced shard's turn, in rising order.
   Instant began_;
   Instant last_synced_;

@@ -44,7 +44,7 @@ class Seating {
 
   /// Whether that spare may take the shard.
   bool admits(const ClusterMap& map, std::uint32_t slot, std::uint32_t shard) const;
-  void seat(std::uint32_t slot, std::uint32_t shard) { shards_.at(slot) = shard; }
+  void seat(std::uint32_t slot, std::optional<std::uint8_t> shard) { shards_.at(slot) = shard; }
   std::optional<std::uint32_t> shard_in(std::uint32_t slot) const { return shards_.at(slot); }
 
  private:

@@ -90,7 +90,7 @@ class Checkpoint {
     } else {
       for (const std::size_t place : flight.make_offers(map, now())) {
         std::deque<Offer>& line = nodes[flight.places()[place].node].line;
-        line.insert(flight.is_spare(place) ? line.begin() : line.end(), {&flight, place});
+        line.insert(flight.is_urgent(place) ? line.begin() : line.end(), {&flight, place});
       }
       return false;
     }
@@ -118,8 +118,10 @@ class Checkpoint {
       const auto [flight, place] = node.line.front();
       const auto shard = flight->take_turn(map, place, now());
       if (!shard) continue;
-      EXPECT_EQ(sent_[flight].try_emplace(map.domains.of(id), *shard).first->second, *shard)
-          << "a failure domain got two shards";
+      const std::uint32_t before =
+          std::exchange(sent_[flight].try_emplace(map.domains.of(id), *shard).first->second, *shard);
+      EXPECT_TRUE(before == *shard || stored_[flight].contains(flight->places()[before].node))
+          << "a failure domain got two shards, and the first is not on its own node";
       node.taken.push_back(node.line.front());
     }
     if (node.taken.empty()) return;
@@ -138,10 +140,12 @@ class Checkpoint {
     const format::SegmentRef& segment = flight.segment();
     const std::vector<NodeId> spares = map.spare_holders(segment);
     std::set<std::uint32_t> shards;
+    std::set<std::uint32_t> domains;
     for (const commit::Holder& holder : holding.holders) {
       ASSERT_TRUE(stored_[&flight].contains(holder.node));
       const std::uint32_t shard = stored_[&flight][holder.node];
       EXPECT_TRUE(shards.insert(shard).second);
+      EXPECT_TRUE(domains.insert(map.domains.of(holder.node)).second);
       EXPECT_EQ(holder.boot, holder.node + 1);
       EXPECT_EQ(map.node_in(segment, holder.slot), holder.node);
       EXPECT_NE(holding.placement.slots >> holder.slot & 1, 0);
@@ -198,6 +202,16 @@ TEST(Flights, TheStallFollowsTheSumOfTheNodesSpeeds) {
     for (const NodeId node : {3, 11, 20}) checkpoint.nodes[node] = {.slowness = 4, .window = window};
     EXPECT_LE(checkpoint.run(256).count(), (healthy * 5 / 4).count()) << window;
     EXPECT_EQ(checkpoint.left_out, 0);
+  }
+}
+
+// A stripe that lacks a shard is lost with any two nodes, and among many nodes most pairs share a stripe.
+TEST(Flights, NoShardIsLeftOutWhileTheGroupHasEnoughPromptNodes) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Checkpoint checkpoint(seed, 16, 1);
+    for (int slow = 0; slow < 3; ++slow) checkpoint.nodes[checkpoint.random() % 16].slowness = 400;
+    checkpoint.run(128);
+    EXPECT_EQ(checkpoint.left_out + checkpoint.placed_anew, 0) << seed;
   }
 }
 
