@@ -17,7 +17,9 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tools"))
 from faults.cluster import BIN  # noqa: E402
+from faults.groups import draw_victims, most_in_a_group  # noqa: E402
 from faults.hosts import HostedCluster, run_alone  # noqa: E402
+from shifting_nodes import throttled  # noqa: E402
 
 VERSIONS = 3  # The first opens the connections, the second is healthy, and the third meets the deaths.
 SAMPLE_S = 0.25
@@ -46,18 +48,16 @@ def trace(nodes: list[int], link: float, over: threading.Event) -> None:
 
 def main(args: argparse.Namespace, folder: Path) -> None:
     size = int(args.megabytes * 1e6)
-    with contextlib.closing(HostedCluster(folder, args.nodes, stallable=False)) as cluster:
-        cluster.cap_all(args.link)
+    with contextlib.ExitStack() as stack:
+        cluster = stack.enter_context(contextlib.closing(HostedCluster(folder, args.nodes, stallable=False)))
         cluster.create(16 * size // args.nodes, 600, False, *["--parity", args.parity] * (args.parity != 2))
-        leader = cluster.coordinator()
-        seated = {node["node"] for node in cluster.status()["nodes"] if node["catalog_member"]}
-        victims: list[int] = []
         draw = random.Random(args.seed)
-        # Drawn anew while the catalog would go with them, which is a case for `cairn recover`.
-        while not victims or 2 * len(seated & set(victims)) >= len(seated):
-            others = draw.sample(sorted(set(cluster.members) - {leader}), args.kill - args.coordinator)
-            victims = [leader] * args.coordinator + others
+        victims = draw_victims(cluster, draw, args.kill, args.coordinator, args.sharing)
         left = sorted(set(cluster.members) - set(victims))
+        set_speed = stack.enter_context(throttled(cluster, args))
+        slow = draw.sample(left, args.slower)
+        for node in cluster.members:
+            set_speed(node, args.speed if node in slow else 1)
         words = [BIN / "cairn", "bench", "--run", "r", "--ranks", args.ranks, "--bytes", size, "--json",
                  "--versions", VERSIONS, "--empty-ranks", 0, "--no-readers", "--no-read-back", "--no-archive",
                  "--faults", 1, *["--client-memory", args.client_memory] * bool(args.client_memory)]
@@ -90,7 +90,8 @@ def main(args: argparse.Namespace, folder: Path) -> None:
         out = bench.communicate()[0]
         assert bench.returncode == 0, "".join(said[-12:])
         seen = json.loads(out)
-        print(f"nodes {victims} of {args.nodes}: {aborted}stall {ended:.2f} s, of which the commit "
+        print(f"nodes {victims} of {args.nodes}, {most_in_a_group(args.nodes, victims)} in a group: "
+              f"{aborted}stall {ended:.2f} s, of which the commit "
               f"{seen['commit_s']['each'][-1]:.2f}; healthy {healthy:.2f} s; {ended / healthy:.2f} times")
         assert not cluster.crashes()
 
@@ -101,6 +102,10 @@ if __name__ == "__main__":
     parser.add_argument("--parity", type=int, default=2)
     parser.add_argument("--kill", type=int, default=2, help="how many nodes")
     parser.add_argument("--coordinator", action="store_true", help="it is one of them")
+    parser.add_argument("--sharing", type=int, help="so many of them share a group; by default as drawn")
+    parser.add_argument("--slower", type=int, default=0, help="so many others are slow throughout")
+    parser.add_argument("--speed", type=float, default=0.25, help="theirs, over the others'")
+    parser.add_argument("--cores", type=float, help="of each healthy node, in place of a limit on its link")
     parser.add_argument("--at", type=float, default=0.35, help="when, as a part of the healthy stall")
     parser.add_argument("--link", type=float, default=8e6, help="bytes a second")
     parser.add_argument("--ranks", type=int, default=32)

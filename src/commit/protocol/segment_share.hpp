@@ -8,9 +8,13 @@
 
 namespace cairn::commit {
 
+inline bool is_concerned(const LostSlots& lost, const format::Placement& placement) {
+  return lost.empty() || lost.contains(placement.group_number());
+}
+
 class SegmentShare {
  public:
-  explicit SegmentShare(const Portion& portion, std::map<std::uint16_t, std::uint16_t> lost_slots = {})
+  explicit SegmentShare(const Portion& portion, LostSlots lost_slots = {})
       : part_(portion.part), parts_(portion.parts), lost_slots_(std::move(lost_slots)) {
     if (portion.part >= portion.parts)
       fail(Errc::invalid, "a repair has no part {} of {}", part_, portion.parts);
@@ -20,6 +24,7 @@ class SegmentShare {
   /// Each width is dealt by itself, since the stripes from after a failure are narrower and lack nothing. So
   /// are those that have lost their margin.
   bool takes(const format::SegmentRef& segment) {
+    if (!is_concerned(lost_slots_, segment.placement)) return false;
     const auto lost = lost_slots_.find(segment.placement.group_number());
     const bool needy = lost != lost_slots_.end() &&
                        std::cmp_greater(std::popcount<std::uint16_t>(segment.placement.slots & lost->second),
@@ -38,7 +43,7 @@ class SegmentShare {
 
   std::uint32_t part_;
   std::uint32_t parts_;
-  std::map<std::uint16_t, std::uint16_t> lost_slots_;
+  LostSlots lost_slots_;
   std::map<std::uint32_t, std::priority_queue<Load, std::vector<Load>, std::greater<>>> loads_;
 };
 

@@ -9,6 +9,26 @@
 #include "commit/versions/waiting.hpp"
 
 namespace cairn::commit {
+namespace {
+
+// Of the groups in which nodes that are down may have cost a stripe its margin.
+LostSlots thinned_groups(const ClusterMap& map) {
+  LostSlots thinned;
+  const auto down = [&](NodeId node) { return !map.up(node); };
+  for (std::size_t group = 0; group < map.groups.size(); ++group) {
+    std::uint16_t slots = 0;
+    for (std::size_t slot = 0; slot < map.groups[group].size(); ++slot)
+      slots |= std::ranges::any_of(map.groups[group][slot], down) ? 1U << slot : 0;
+    if (std::cmp_greater(std::popcount(slots), Protection::left_out)) thinned[group] = slots;
+  }
+  return thinned;
+}
+
+bool is_over(const std::vector<TaskScheduler::Handle>& round) {
+  return std::ranges::all_of(round, [](const auto& task) { return task->result().has_value(); });
+}
+
+}  // namespace
 
 void OpenRepair::advance(OpenVersions& versions) {
   const NodeSessions& roster = state_.roster;
@@ -30,14 +50,36 @@ void OpenRepair::advance(OpenVersions& versions) {
         version.finished() && !waits && state_.ledger.run(version.record.run).open.begin()->second == txn;
     // The commit's own repair takes over, as it goes first on the links and deals the work evenly.
     if (outdated || version.repair) watch.round.clear();
+    if (version.repair || is_over(watch.rush)) watch.rush.clear();
+    if (!version.finished() && watch.rush.empty()) rush(version, watch);
     if (!watch.round.empty()) {
       collect(version, watch);
-    } else if (watch.due && !commits_next && (outdated || state_.now >= watch.retry_at)) {
+    } else if (watch.due && !commits_next && watch.rush.empty() &&
+               (outdated || state_.now >= watch.retry_at)) {
       watch.upheavals = roster.upheavals();
       for (const NodeId node : roster.up_nodes())
         watch.round.push_back(state_.tasks.start(RepairTask{.open = txn}, node));
     }
   }
+}
+
+// Nothing depends on its outcome: the commit's own repair finds what it has stored, and does the rest.
+void OpenRepair::rush(const OpenVersion& version, Watch& watch) {
+  const NodeSessions& roster = state_.roster;
+  if (std::exchange(watch.rushed_at, roster.upheavals()) == roster.upheavals()) return;
+  std::vector<NodeId> gone = roster.map().down_nodes();
+  std::erase_if(gone, [&](NodeId node) { return !version.most_bytes.contains(node); });
+  const std::vector<NodeId> before = std::exchange(watch.gone, gone);
+  const LostSlots thinned = std::ranges::includes(before, gone) ? LostSlots() : thinned_groups(roster.map());
+  std::set<NodeId> nodes;
+  for (const std::uint16_t group : thinned | std::views::keys) {
+    for (const Slot& slot : roster.map().groups[group]) {
+      if (!slot.empty() && roster.map().up(slot.front())) nodes.insert(slot.front());
+    }
+  }
+  const RepairTask task{.open = version.record.txn, .awaited = true, .sparing = true, .lost_slots = thinned};
+  for (const NodeId node : nodes) watch.rush.push_back(state_.tasks.start(task, node));
+  if (!nodes.empty()) watch.round.clear();
 }
 
 void OpenRepair::note_old_holders() {
@@ -70,7 +112,7 @@ bool OpenRepair::mended(const OpenVersion& version, const Watch& watch, Holding 
 }
 
 void OpenRepair::collect(OpenVersion& version, Watch& watch) {
-  if (!std::ranges::all_of(watch.round, [](const auto& task) { return task->result().has_value(); })) return;
+  if (!is_over(watch.round)) return;
   const auto whole = [&](const Holding& holding) { return mended(version, watch, holding); };
   bool failed = false;
   // A segment of which too few shards answer passes for one that is still being sent, and is not reported.

@@ -24,10 +24,15 @@ class OpenRepair {
     bool due = false;
     std::vector<TaskScheduler::Handle> round;
     Millis retry_at{0};
+    std::vector<TaskScheduler::Handle> rush;
+    std::uint64_t rushed_at = 0;  ///< In upheavals.
+    std::vector<NodeId> gone;     ///< Those that had shards of it and were down then.
     /// By group and slot, who held those that have changed hands since `groups`.
     std::map<std::pair<std::size_t, std::size_t>, NodeId> old_holders;
   };
 
+  /// After deaths, gives stripes their margin back while the ranks still write, and at their priority.
+  void rush(const OpenVersion& version, Watch& watch);
   void note_old_holders();
   /// Whether it lacks only shards that full nodes never had. A writer still has those, or did without one.
   bool mended(const OpenVersion& version, const Watch& watch, Holding holding) const;

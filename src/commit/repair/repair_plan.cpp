@@ -143,7 +143,11 @@ bool RepairPlan::start(TxnId txn, std::size_t places) {
     if (const auto found = lenders_.find(record.txn); found != lenders_.end()) task.lenders = found->second;
     return task;
   };
-  if (due_.at(txn).at <= state_.now) running_.try_emplace(txn, record, gatherers(state_.roster), make);
+  if (due_.at(txn).at > state_.now || running_.contains(txn)) return true;
+  // A node that one gatherer does not hear may answer the next.
+  std::vector<NodeId> nodes = gatherers(state_.roster);
+  if (!nodes.empty()) std::ranges::rotate(nodes, nodes.begin() + due_.at(txn).tries % std::ssize(nodes));
+  running_.try_emplace(txn, record, nodes, make);
   return true;
 }
 
@@ -155,10 +159,16 @@ void RepairPlan::advance(OpenVersions& versions) {
   std::erase_if(weakest_, settled);
   std::erase_if(crowded_, [this](TxnId txn) { return !needs_parity(txn); });
 
+  std::set<TxnId> bases;
+  bool awaited = false;
   for (const auto& [txn, version] : versions.all()) {
-    for (const TxnId base : doubted_bases(version.record)) start(base, most_with_bases);
+    std::ranges::copy(doubted_bases(version.record), std::inserter(bases, bases.end()));
+    awaited |= version.repair && !version.surveyed && version.repair->trouble().ok();
   }
-  for (auto next = line_.begin(); next != line_.end();) {
+  // A gatherer cannot keep other gatherers off its sources' links. What these have done is kept.
+  if (awaited) std::erase_if(running_, [&](const auto& entry) { return !bases.contains(entry.first); });
+  for (const TxnId base : bases) start(base, most_with_bases);
+  for (auto next = line_.begin(); !awaited && next != line_.end();) {
     if (!due_.contains(next->second)) {
       turns_.erase(next->second);
       next = line_.erase(next);
@@ -214,7 +224,8 @@ void RepairPlan::advance(OpenVersions& versions) {
                    least > 0,
                    surveyed,
                    surveyed.value_or(0),
-                   whole};
+                   whole,
+                   due_[txn].tries + 1};
       line_up(txn);
     }
     entry = running_.erase(entry);

@@ -46,7 +46,8 @@ class RepairPlan {
         surveyed;  ///< Its fewest spare shards, if nothing has happened since the survey.
     std::uint32_t last_spare = UINT32_MAX;  ///< The same by the last survey, or 0 if that failed.
     bool whole = false;                     ///< That survey found no shard missing.
-    Millis untroubled{0};                   ///< When its repair last had no failed portion.
+    std::uint32_t tries = 0;
+    Millis untroubled{0};  ///< When its repair last had no failed portion.
   };
 
   bool needs_parity(TxnId txn) const;

@@ -1,6 +1,6 @@
 #include "node/common/background.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 #include "client/segments/open_index.hpp"
 #include "format/entry.hpp"
@@ -23,16 +23,9 @@ void survey_segments(client::Links& links, const std::shared_ptr<const commit::C
                      const std::vector<format::SegmentRef>& segments,
                      const std::function<void(const client::Survey::Finding&)>& visit,
                      std::span<const NodeId> copy_on) {
-  std::set<NodeId> silent;
   client::Survey survey(
-      links, map, [&](NodeId other) { return map->up(other) && !silent.contains(other); },
-      {.silence = commit::timing::node_silence},
-      [&](const std::vector<client::Survey::Finding>& findings) {
-        for (const client::Survey::Finding& finding : findings) {
-          for (const NodeId other : finding.unanswered | std::views::keys) silent.insert(other);
-          visit(finding);
-        }
-      });
+      links, map, [&](NodeId other) { return map->up(other); }, {.silence = commit::timing::node_silence},
+      [&](const std::vector<client::Survey::Finding>& findings) { std::ranges::for_each(findings, visit); });
   for (const format::SegmentRef& segment : segments) survey.add(segment, true, copy_on);
   survey.settle();
 }

@@ -15,7 +15,7 @@ constexpr Millis background_patience = 2s;
 void visit_portion(const commit::Portion& portion, client::SegmentReader& reader,
                    const std::function<void(const format::SegmentRef&)>& visit);
 
-/// Asks the nodes that are up what they hold of each. One that does not answer is not asked again.
+/// Asks the nodes that are up what they hold of each.
 void survey_segments(client::Links& links, const std::shared_ptr<const commit::ClusterMap>& map,
                      const std::vector<format::SegmentRef>& segments,
                      const std::function<void(const client::Survey::Finding&)>& visit,
