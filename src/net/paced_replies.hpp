@@ -5,6 +5,7 @@
 
 #include "base/gauge.hpp"
 #include "net/outbox.hpp"
+#include "net/precedence.hpp"
 #include "net/tuning.hpp"
 
 namespace cairn::net {
@@ -13,35 +14,43 @@ namespace cairn::net {
 /// at a time, so a client that stops reading cannot use up the window.
 class PacedReplies {
  public:
-  void queue(std::uint64_t call, Outgoing reply) { waiting_.emplace_back(call, std::move(reply)); }
+  struct Waiting : Outgoing {
+    std::uint64_t call;
+  };
 
-  /// The reply for which to get a turn now, if there is one.
+  void queue(std::uint64_t call, Outgoing reply) {
+    join_by_precedence(waiting_, Waiting{std::move(reply), call});
+  }
+
+  /// Whether a turn could be used.
+  bool ready() const { return waiting() && sent_.size() < tuning::unconfirmed_replies; }
+  /// The reply for which to get a turn now, if there is one. It does not wait for a lesser one's turn.
   const Outgoing* next_to_offer() {
-    if (offered_ || waiting_.empty() || sent_.size() >= tuning::unconfirmed_replies) return nullptr;
-    offered_ = true;
-    return &waiting_.front().second;
+    if (!ready() || offered_ >= waiting_.front().precedence) return nullptr;
+    offered_ = waiting_.front().precedence;
+    return &waiting_.front();
   }
 
   /// Whether a turn has been asked for.
-  bool offered() const { return offered_; }
+  bool offered() const { return offered_.has_value(); }
   /// That turn is not wanted now.
-  void withdraw_offer() { offered_ = false; }
+  void withdraw_offer() { offered_.reset(); }
   bool waiting() const { return !waiting_.empty(); }
   /// Returns how many that had not been sent it has dropped.
   std::size_t drop(std::uint64_t call) {
-    return std::erase_if(waiting_, [call](const auto& reply) { return reply.first == call; });
+    return std::erase_if(waiting_, [call](const auto& reply) { return reply.call == call; });
   }
   /// Gives up those that have not been sent, and returns their calls.
   std::vector<std::uint64_t> shed() {
     std::vector<std::uint64_t> calls;
-    for (const auto& [call, reply] : std::exchange(waiting_, {})) calls.push_back(call);
+    for (const Waiting& reply : std::exchange(waiting_, {})) calls.push_back(reply.call);
     return calls;
   }
 
-  /// That turn has come, and a reply is waiting. Returns the call and its reply.
-  std::pair<std::uint64_t, Outgoing> take(std::shared_ptr<Window::Turn> turn, Millis now) {
-    offered_ = false;
-    sent_.emplace_back(std::move(turn), now, body_bytes_of(waiting_.front().second));
+  /// That turn has come, and a reply is waiting.
+  Waiting take(std::shared_ptr<Window::Turn> turn, Millis now) {
+    offered_.reset();
+    sent_.emplace_back(std::move(turn), now, body_bytes_of(waiting_.front()));
     auto next = std::move(waiting_.front());
     waiting_.pop_front();
     return next;
@@ -78,9 +87,9 @@ class PacedReplies {
     Gauge::Busy busy{Way::link_out};
   };
 
-  std::list<std::pair<std::uint64_t, Outgoing>> waiting_;
+  std::list<Waiting> waiting_;
   std::list<Sent> sent_;
-  bool offered_ = false;
+  std::optional<std::uint8_t> offered_;  ///< With this precedence.
 };
 
 }  // namespace cairn::net

@@ -22,6 +22,13 @@ Priority priority_of(const Message& message) {
   return Priority::small_read;
 }
 
+/// The same for a `precedence` field and its reply.
+template <class Message>
+std::uint8_t precedence_of(const Message& message) {
+  if constexpr (requires { message.precedence; }) return message.precedence;
+  return 0;
+}
+
 template <class Message>
 Outgoing pack(const Message& message, std::vector<Buffer> body = {}, Buffer reply_place = {}) {
   return {Message::type, serial::encode(message), std::move(body), priority_of(message),
@@ -104,11 +111,14 @@ class Router {
     add(Request::type,
         [handler = std::move(handler)](const std::shared_ptr<Peer>& peer, Incoming in, Respond respond) {
           Request request = parse<Request>(in);
-          auto reply = [respond = std::move(respond),
-                        priority = priority_of(request)](Result<ReplyOf<Request>> result) {
+          auto reply = [respond = std::move(respond), priority = priority_of(request),
+                        precedence = precedence_of(request)](Result<ReplyOf<Request>> result) {
             if (!result.ok()) return respond(result.failure());
             if constexpr (std::is_same_v<ReplyOf<Request>, Buffer>) {
-              respond(Outgoing{Request::type, {}, {std::move(result.value())}, priority});
+              respond(Outgoing{.type = Request::type,
+                               .body = {std::move(result.value())},
+                               .priority = priority,
+                               .precedence = precedence});
             } else {
               respond(Outgoing{Request::type, serial::encode(result.value()), {}, priority});
             }

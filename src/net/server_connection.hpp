@@ -26,7 +26,8 @@ struct Server {
   Budget handshakes{most_handshakes};
   std::atomic<Instant> crowded_until{Instant::min()};  ///< A while after a handshake had to wait.
   std::atomic<Instant> memory_granted{};               ///< For a body, last.
-  const std::shared_ptr<Window> outflow = std::make_shared<Window>(tuning::least_outflow_bytes);
+  const std::shared_ptr<Window> outflow = std::make_shared<Window>(
+      Window::Shape{.least_bytes = tuning::least_outflow_bytes, .memory = tuning::outflow_memory});
   Lapses lapses;
   Distances distances;
   Processes processes;
@@ -104,7 +105,7 @@ class ServerConnection final : public Connection {
   using Use = void (ServerConnection::*)(std::shared_ptr<Window::Turn>);
 
   /// `use` gets no turn if the client has meanwhile gone silent or begun to lag, and must then ask again.
-  void ask_for_turn(Window& window, std::size_t bytes, Priority priority, Use use, bool urgent = false);
+  void ask_for_turn(Window& window, std::size_t bytes, Priority priority, Use use, std::uint8_t precedence);
   bool lagging() const { return server_->lapses.lagging(handle_->client()); }
   bool absent() const { return presence_.absent(loop()->awake()); }
 

@@ -87,6 +87,24 @@ def test_the_archive_holds_no_parity(cluster: Cluster) -> None:
     assert LARGE <= info(cluster, "r", 1)["stored_bytes"] <= stored < 1.05 * LARGE
 
 
+def test_the_archive_sends_only_what_parity_cannot_replace(start: Start) -> None:
+    cluster = start("--nodes", 8, "--capacity", "1GiB")
+    cluster.wait_healthy()
+    put(cluster, "r", 1, LARGE)
+    cluster.run("persist", "r", 1)
+    cluster.wait_healthy()
+    spared = {cluster.coordinator(), *members(cluster)[:3]}
+    dead = sorted(range(8), key=spared.__contains__)[:4]
+
+    def fetched() -> int:
+        return int(cluster.set_archive("rate=0")["bytes_read"])
+
+    cluster.kill(*dead)
+    before = fetched()
+    check(cluster, "r", 1, LARGE)
+    assert 0 < fetched() - before < 0.6 * LARGE
+
+
 def test_many_readers_cause_one_fetch(start: Start) -> None:
     cluster = start("--nodes", 6, "--capacity", "768MiB", "--archive-rate", "30MB/s")
     put_cold(cluster, "r", 1, LARGE)

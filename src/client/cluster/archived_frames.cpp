@@ -41,15 +41,15 @@ Buffer download(archive::Archive& archive, const format::FrameRef& range, const 
 
 void download(archive::Archive& archive, const std::vector<format::FrameRef>& ranges,
               const std::function<ByteSpan(const format::FrameRef&)>& memory,
-              const std::function<void(const format::FrameRef&)>& checked,
-              const archive::Patience& patience) {
+              const std::function<void(const format::FrameRef&)>& checked, const archive::Patience& patience,
+              bool framed) {
   const std::string name = object_name(ranges.front().segment.id.pack);
   std::vector<archive::Range> parts;
   parts.reserve(ranges.size());
   std::size_t done = 0;
   for (const format::FrameRef& range : ranges) {
     const auto filled = [&] {
-      format::check_frames(memory(range), range.segment.id, range.offset);
+      if (framed) format::check_frames(memory(range), range.segment.id, range.offset);
       checked(range);
       ++done;
     };

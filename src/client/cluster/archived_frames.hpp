@@ -23,9 +23,10 @@ inline std::string pack_name_in(const std::string& name) { return name.substr(0,
 /// Whole frames that have passed their checksums. Throws NotFound or Corrupt if the archive lacks them.
 Buffer download(archive::Archive& archive, const format::FrameRef& range, const archive::Patience& patience);
 /// The same in one request for adjacent ranges of a pack. Their memory is asked for as archive::Range says,
-/// and `checked` is told of each in turn.
+/// and `checked` is told of each in turn. Unless they are `framed`, they may be any bytes, and go unchecked.
 void download(archive::Archive& archive, const std::vector<format::FrameRef>& ranges,
               const std::function<ByteSpan(const format::FrameRef&)>& memory,
-              const std::function<void(const format::FrameRef&)>& checked, const archive::Patience& patience);
+              const std::function<void(const format::FrameRef&)>& checked, const archive::Patience& patience,
+              bool framed = true);
 
 }  // namespace cairn::client

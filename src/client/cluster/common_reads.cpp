@@ -59,8 +59,12 @@ void CommonReads::fetch(const ReadCommon& request, const std::stop_token& stop,
                         const Callback<Buffer>& done) {
   const NodeId holder = request.holder;
   const auto relays = static_cast<std::uint32_t>(std::ceil(std::sqrt(links_.size())));
-  const protocol::ReadShard plain{request.read.id, request.read.offset, request.read.length,
-                                  request.read.priority};
+  // Many may wait for it, and nothing races it.
+  const protocol::ReadShard plain{.id = request.read.id,
+                                  .offset = request.read.offset,
+                                  .length = request.read.length,
+                                  .priority = request.read.priority,
+                                  .precedence = UINT8_MAX};
   const auto ask = [stop, &links = links_, lane = lane_for(plain.priority)](NodeId node, const auto& read,
                                                                             Callback<Buffer> then) {
     if (stop.stop_requested() || node >= links.size() || links.reach(node) == Reach::cut) {

@@ -32,8 +32,8 @@ class ProxyService : public std::enable_shared_from_this<ProxyService> {
         race_memory_(memory_bytes / 3) {}
 
   void serve(const ReadByProxy& request, const net::Call<ReadByProxy>& call) {
-    // A node may hold those with a price for long, and no other read must wait behind them.
-    const bool racing = request.read.price > 0;
+    // A node may hold stand-ins for long, and no other read must wait behind them.
+    const bool racing = request.read.stands_in;
     line_of(request.node, racing)
         .acquire(request.read.length, [=, self = shared_from_this()](const Budget::Share& turn) {
           (racing ? self->race_memory_ : self->memory_)

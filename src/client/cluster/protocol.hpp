@@ -37,9 +37,8 @@ struct ReadShard {
   /// If not zero, a node that has lately sent these bytes so often replies with none: use ReadCommon then.
   std::uint8_t most_copies = 0;
   bool with_checksum = false;  ///< The bytes are followed by their CRC32C, which shows damage on the way.
-  /// If not zero, it only races a late shard, with so many reads in all. It then waits until the node has
-  /// time, behind those that cost less.
-  std::uint32_t price = 0;
+  bool stands_in = false;  ///< It only races another node's late shard, so it waits until this one has time.
+  std::uint8_t precedence = 0;  ///< Among its host's reads. The higher, the more it costs to do without.
 };
 
 /// Has a node, or a rank of the same host, make a plain read once for all who want the same bytes.
@@ -62,9 +61,9 @@ struct ReadArchived {
   Millis patience{0};
   bool may_redirect = false;
   Priority priority = Priority::checkpoint;
-  /// A guess at what will be wanted, which may start and end inside frames. The node replies with no bytes
-  /// unless it has the whole segment, or room for it.
-  bool early = false;
+  /// The range may start and end inside frames, so the reader checks it. With `bulk` it is only a guess at
+  /// what will be wanted, and the node replies with no bytes unless it has the whole segment, or room for it.
+  bool unframed = false;
 };
 
 /// Has a node decode frames and send only parts of them, end to end and followed by their parts_checksum. It

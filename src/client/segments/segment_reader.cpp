@@ -80,9 +80,23 @@ SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const
         FetchOptions{.priority = mode.priority,
                      .sharer = mode.sharing == Sharing::if_hot ? sharer_ : nullptr,
                      .likely_common = mode.likely_common,
-                     .proxy = mode.priority == Priority::checkpoint ? proxy_for(range.length) : nullptr});
+                     .proxy = mode.priority == Priority::checkpoint ? proxy_for(range.length) : nullptr,
+                     .archive = mode.priority <= Priority::checkpoint
+                                    ? FetchOptions::Archive(std::bind_front(&SegmentReader::start_unframed,
+                                                                            this, mode.priority))
+                                    : nullptr});
   }
   return pending;
+}
+
+void SegmentReader::start_unframed(Priority priority, const format::FrameRef& range, Callback<Buffer> done,
+                                   const std::stop_token& stop) {
+  const protocol::ReadArchived request{.range = range,
+                                       .patience = std::min<Millis>(patience_.timeout / 4, 5s),
+                                       .priority = priority,
+                                       .unframed = true};
+  session_.links.call(owner_of(session_.links, range.segment.id), lane_for(priority), request, {},
+                      std::move(done), {}, {}, stop);
 }
 
 void SegmentReader::share_common_bytes(TxnId version, std::size_t memory_bytes, bool in_team) {

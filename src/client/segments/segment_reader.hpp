@@ -71,6 +71,8 @@ class SegmentReader {
   Result<Buffer> try_archive(const Pending& read, const Retry& retry, std::uint32_t round);
   void start_archived(Pending& pending);
   void start_archived(Pending& pending, NodeId owner);
+  void start_unframed(Priority priority, const format::FrameRef& range, Callback<Buffer> done,
+                      const std::stop_token& stop);
   /// Null unless there is one that works, and this reader is still a small one.
   std::shared_ptr<HostProxy> proxy_for(std::size_t bytes);
   void start_shared(Pending& pending);

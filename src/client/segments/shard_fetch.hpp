@@ -8,6 +8,8 @@
 namespace cairn::client {
 
 struct FetchOptions {
+  using Archive = std::function<void(const format::FrameRef&, Callback<Buffer>, const std::stop_token&)>;
+
   Priority priority = Priority::checkpoint;
   /// For when the frames were wrong. All nodes check their whole shards, damage on the way shows, and every
   /// set of shards is tried.
@@ -17,6 +19,7 @@ struct FetchOptions {
   Millis silence = silence_grace;
   std::shared_ptr<HostProxy> proxy;  ///< If set, the requests go through it while it works.
   Millis idle_trip = 20ms;           ///< A longer round trip shows a full link, or a busy host.
+  Archive archive;  ///< If set, it is asked for the data shards that parity cannot replace. It may lack them.
 };
 
 /// Whether parity can stand in for any of its shards at about no cost.
@@ -63,7 +66,7 @@ class ShardFetch {
   /// To drop one spares its node the reply.
   struct Request {
     Span asked;
-    unsigned price = 0;  ///< See ReadShard.
+    bool held = false;  ///< Its node sends it only once it has time.
     std::future<Result<Buffer>> reply;
     std::unique_ptr<std::stop_source, Withdraw> call;
     Buffer bytes;
@@ -76,8 +79,11 @@ class ShardFetch {
   };
   struct Shard : Request {
     Span wanted;
-    bool avoided = false;  ///< Its node is thought to be down or slow, so it is a last resort.
-    bool outrun = false;   ///< It is avoided only as its node has just lost a race, so it may stand in.
+    std::optional<NodeId> node;  ///< That of its slot, or the spare to which it seems to have gone.
+    bool avoided = false;        ///< Its node is thought to be down or slow, so it is a last resort.
+    bool outrun = false;         ///< It is avoided only as its node has just lost a race, so it may stand in.
+    bool archived = false;       ///< The archive is asked in place of its node.
+    bool hurried = false;        ///< It goes before its host's other reads.
     bool ever_asked = false;
     bool has_place = false;  ///< A reply has been sent to its part of `whole_`.
     Request stand_in;        ///< For what it lacks of the span that rebuilds late shards, which it races.
@@ -112,8 +118,14 @@ class ShardFetch {
   /// Asks for whatever is still needed. False if that cannot be enough.
   bool plan();
   void ask(std::uint32_t index, Span span);
-  Request send(std::uint32_t index, Span span, const Buffer& place = {}, unsigned price = 0);
-  NodeId holder_of(const Shard& shard) const;
+  Request send(std::uint32_t index, Span span, std::uint8_t precedence, bool held = false,
+               const Buffer& place = {});
+  Request send_to_archive(std::uint32_t index, Span span) const;
+  /// How many more bytes it takes to rebuild these, in eighths of their size.
+  std::uint8_t cost_of(std::uint32_t index, Span span) const;
+  /// Has the archive stand in for one more node, if more have failed or are down than parity covers.
+  bool turn_to_archive();
+  static NodeId holder_of(const Shard& shard) { return shard.node.value(); }
   /// Gives up the wanted or awaited shards of such nodes, as far as parity allows. Returns whether it did.
   bool avoid_slow();
   /// Takes the reply if it has come.
@@ -124,10 +136,10 @@ class ShardFetch {
   Span lacking() const;
   /// Whether idle nodes may stand in for late shards.
   bool races() const { return options_.priority == Priority::checkpoint && !options_.verify; }
-  /// Leaves out the nodes that have just lost a race, if parity can take their place at no cost.
-  void avoid_outrun();
-  /// The same for those whose lines are far longer than the others'. Returns whether it must plan anew.
-  bool avoid_long_lines(const commit::ClusterMap& map);
+  /// Those are nodes whose lines are far longer than the others', or that have just lost a race. It leaves
+  /// them out where that costs nothing, and hurries the shards that parity cannot replace. Returns whether it
+  /// must plan anew.
+  bool avoid_laggards(const commit::ClusterMap& map);
   /// Asks for what would rebuild that, unless it is too soon. Busy nodes send it only if it must `insist`.
   /// False if there are too few shards.
   bool ask_stand_ins(bool insist);
@@ -161,9 +173,10 @@ class ShardFetch {
   Instant began_ = Clock::now();
   std::optional<Waiting> wait_;
   std::optional<Result<Buffer>> result_;
-  unsigned price_ = 0;  ///< Of its race.
+  unsigned price_ = 0;  ///< How many shards its race costs.
+  bool archive_failed_ = false;
   bool planned_ = false;
-  commit::MapStamp steered_by_;
+  std::optional<commit::MapStamp> steered_by_;
   /// Others wait for the same shards, and would each fetch stand-ins of their own.
   const std::shared_ptr<std::atomic<bool>> common_ =
       std::make_shared<std::atomic<bool>>(options_.likely_common);

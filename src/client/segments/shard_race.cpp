@@ -1,9 +1,9 @@
 // How a ShardFetch waits: other shards race the late ones, and the first k to come win. See
 // journal/restarts-follow-the-sum.md.
 #include <algorithm>
+#include <random>
 
 #include "base/interrupt.hpp"
-#include "client/segments/long_lines.hpp"
 #include "client/segments/shard_fetch.hpp"
 
 namespace cairn::client {
@@ -12,8 +12,10 @@ namespace {
 /// Nodes that have time are asked to stand in once no shard has come for this long, and for as long again for
 /// each further shard that it costs.
 constexpr Millis idle_grace = 30ms;
-/// When a stand-in that has not come gets one of its own, and slow nodes leave the last shard to one of them.
+/// When a stand-in that has not come gets one of its own.
 constexpr Millis second_grace = 4 * idle_grace;
+/// What a map's age and the noise in a node's estimate explain.
+constexpr Millis wait_slack = 200ms;
 /// Busy ones are asked after these.
 constexpr Millis straggler_grace = 1s;
 constexpr Millis lone_bulk_grace = 10s;
@@ -50,52 +52,45 @@ void ShardFetch::Shard::adopt_stand_in() {
   avoided = outrun = false;
 }
 
-bool ShardFetch::avoid_long_lines(const commit::ClusterMap& map) {
-  if (!races()) return false;
-  std::vector<Shard*> choice;
-  std::vector<commit::ReadWait> waits;
-  for (Shard& shard : shards_) {
-    if (shard.out() && !shard.outrun) continue;
-    choice.push_back(&shard);
-    waits.push_back(map.read_wait(holder_of(shard)));
-  }
-  const std::uint32_t unwanted_bytes = missing().empty() ? range_.segment.length - range_.length : 0;
-  const double price = std::max(1.0, static_cast<double>(unwanted_bytes) / range_.segment.shard_bytes());
-  std::vector<Shard*> slow;
-  for (const std::size_t place : long_lines(waits, price, format::hash_of(range_.segment.id) + range_.offset))
-    slow.push_back(std::exchange(choice[place], nullptr));
-  std::erase(choice, nullptr);
-  std::erase_if(slow,
-                [](const Shard* shard) { return shard->out() || (shard->ever_asked && !shard->awaited()); });
-  const auto wanted = [](const Shard* shard) { return !shard->wanted.empty(); };
-  if (missing().empty() && std::ranges::none_of(slow, wanted)) return false;
-
-  bool changed = false;
-  for (Shard* shard : slow) {
-    if (std::ranges::count_if(shards_, &Shard::out) >= protection().parity) {
-      // An earlier map may have blamed another.
-      const auto cleared = std::ranges::find_if(choice, &Shard::outrun);
-      if (cleared == choice.end()) break;
-      (*cleared)->avoided = (*cleared)->outrun = false;
-    }
-    shard->pass_over();
-    changed = true;
-  }
-  return changed;
-}
-
 void ShardFetch::Shard::pass_over() {
   avoided = outrun = true;
   static_cast<Request&>(*this) = {};
 }
 
-void ShardFetch::avoid_outrun() {
-  if (!races() || !nearly_whole(range_)) return;
-  for (Shard& shard : shards_) {
-    if (shard.out() || !links_.bulk_replies().outrun(holder_of(shard))) continue;
-    if (std::ranges::count_if(shards_, &Shard::out) >= protection().parity) break;
-    shard.pass_over();
+bool ShardFetch::avoid_laggards(const commit::ClusterMap& map) {
+  if (!races()) return false;
+  std::vector<Millis> waits;
+  for (const Shard& shard : shards_) {
+    if (!shard.out()) waits.push_back(map.read_wait(holder_of(shard)).time);
   }
+  if (waits.empty()) return false;
+  std::ranges::sort(waits);
+  const Millis fair = 2 * (waits[(waits.size() - 1) / 2] + wait_slack);
+  std::vector<Shard*> laggards;
+  for (Shard& shard : shards_) {
+    if (shard.out() || shard.archived || shard.hurried || (!shard.asked.empty() && !shard.awaited()))
+      continue;
+    const commit::ReadWait wait = map.read_wait(holder_of(shard));
+    if ((wait.lasts && wait.time > fair) ||
+        (!shard.ever_asked && links_.bulk_replies().outrun(holder_of(shard))))
+      laggards.push_back(&shard);
+  }
+  // All readers act on the same map, and must not choose alike.
+  std::ranges::shuffle(laggards, std::minstd_rand(random_u64()));
+  if (!nearly_whole(range_))
+    std::ranges::partition(laggards, [&](const Shard* shard) { return shard->wanted.empty(); });
+  std::ptrdiff_t spared = protection().parity - std::ranges::count_if(shards_, &Shard::out);
+  bool changed = false;
+  for (Shard* shard : laggards) {
+    if (spared-- <= 0) {
+      shard->hurried = changed = true;
+      static_cast<Request&>(*shard) = {};
+    } else if (nearly_whole(range_)) {
+      shard->pass_over();
+      changed = true;
+    }
+  }
+  return changed;
 }
 
 bool ShardFetch::ask_stand_ins(bool insist) {
@@ -112,7 +107,7 @@ bool ShardFetch::ask_stand_ins(bool insist) {
     if (!shard.bytes.empty() && shard.asked.covers(span)) {
       --needed;
     } else if (stand_in.reply.valid() && stand_in.asked.covers(shard.rest_of(span)) &&
-               (stand_in.price == 0 || !insist)) {
+               (!stand_in.held || !insist)) {
       ++coming;
       overdue += now - shard.raced > overdue_after ? 1 : 0;
     } else if (insist || links_.prompt(holder_of(shard))) {
@@ -140,7 +135,8 @@ bool ShardFetch::ask_stand_ins(bool insist) {
   }
   for (Shard* shard : spare) {
     shard->raced = Clock::now();
-    shard->stand_in = send(shard - shards_.data(), shard->rest_of(span), {}, insist ? 0 : price_);
+    shard->stand_in =
+        send(shard - shards_.data(), shard->rest_of(span), insist ? UINT8_MAX : UINT8_MAX - price_, !insist);
   }
   return true;
 }
@@ -150,7 +146,7 @@ bool ShardFetch::way_is_free(const Shard& shard) {
   ReplyTimes& replies = links_.bulk_replies();
   if (const std::optional<bool> known = replies.way_is_free()) return *known;
   const std::uint32_t index = &shard - shards_.data();
-  const Request probe = send(index, {0, 1}, {}, 1);
+  const Request probe = send(index, {0, 1}, UINT8_MAX, true);
   const bool free = ready_within(probe.reply, options_.idle_trip);
   const Millis age = std::chrono::ceil<Millis>(Clock::now() - began_);
   replies.note_way(free, free ? idle_grace : std::min<Millis>(age / 16, straggler_grace));
@@ -169,23 +165,13 @@ bool ShardFetch::stand_ins_win() {
     if (shard.late()) losers.push_back(&shard);
     needed -= !shard.out() && !shard.bytes.empty() && shard.asked.covers(span) ? 1 : 0;
   }
+  if (needed > 0) return false;
   const Clock::duration late_by = Clock::now() - wait_->moved;
-  if (needed > 0) {
-    // Slow nodes would all send their shards at about the same time, and all but one in vain.
-    const auto coming = [](const Shard& shard) { return shard.stand_in.reply.valid(); };
-    if (needed > 1 || !races() || late_by < second_grace || std::ranges::any_of(shards_, coming))
-      return false;
-    std::ranges::rotate(losers, losers.begin() + random_u64() % losers.size());
-    const auto kept =
-        std::ranges::find_if(losers, [&](const Shard* shard) { return shard->asked.covers(span); });
-    if (kept == losers.end()) return false;
-    losers.erase(kept);
-  }
   for (Shard* shard : losers) {
     shard->pass_over();
     if (races()) links_.bulk_replies().note_outrun(holder_of(*shard), 2 * late_by);
   }
-  return needed <= 0;
+  return true;
 }
 
 // A node that lives but whose disk hangs or crawls gives signs of life, so silence does not find it.

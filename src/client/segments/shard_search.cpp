@@ -6,7 +6,8 @@ namespace {
 class Search : public ShardSearch::Trail, public std::enable_shared_from_this<Search> {
  public:
   Search(Links& links, std::shared_ptr<const commit::ClusterMap> map, const format::SegmentRef& segment,
-         std::uint32_t index, bool thorough, ShardSearch::Ask ask, std::stop_token stop)
+         std::uint32_t index, bool thorough, ShardSearch::Ask ask, std::stop_token stop,
+         std::optional<NodeId> first)
       : links_(links),
         map_(std::move(map)),
         segment_(segment),
@@ -14,7 +15,9 @@ class Search : public ShardSearch::Trail, public std::enable_shared_from_this<Se
         thorough_(thorough),
         ask_(std::move(ask)),
         stop_(std::move(stop)),
-        first_(first_place(*map_, segment, index)) {}
+        first_(first ? first : first_place(*map_, segment, index)) {
+    holder = first_.value_or(0);
+  }
 
   std::future<Result<Buffer>> start() {
     auto reply = promise_.get_future();
@@ -42,8 +45,12 @@ class Search : public ShardSearch::Trail, public std::enable_shared_from_this<Se
     const std::vector<NodeId> spares = map_->spare_holders(segment_);
     std::set<NodeId> others(own.begin(), own.end());
     others.insert(spares.begin(), spares.end());
+    if (first_) others.erase(*first_);
+    {
+      const std::lock_guard lock(mutex_);
+      owing_ = others;
+    }
     for (const NodeId node : others) {
-      if (node == first_) continue;
       if (thorough_ || is_own(node) || links_.usable(node)) {
         ask(node);
       } else {
@@ -56,6 +63,7 @@ class Search : public ShardSearch::Trail, public std::enable_shared_from_this<Se
   bool take(NodeId node, Result<Buffer> bytes) {
     const std::lock_guard lock(mutex_);
     if (over_) return true;
+    if (owing_.erase(node) > 0 && owing_.size() == 1) holder = *owing_.begin();
     if (bytes.ok()) {
       holder = node;
       over_ = true;
@@ -89,6 +97,7 @@ class Search : public ShardSearch::Trail, public std::enable_shared_from_this<Se
   std::atomic_flag asked_others_;
   std::mutex mutex_;
   std::promise<Result<Buffer>> promise_;
+  std::set<NodeId> owing_;  ///< Of the others.
   Status failure_;
   bool over_ = false;
 };
@@ -111,9 +120,9 @@ std::optional<NodeId> first_place(const commit::ClusterMap& map, const format::S
 
 ShardSearch search_shard(Links& links, std::shared_ptr<const commit::ClusterMap> map,
                          const format::SegmentRef& segment, std::uint32_t index, bool thorough,
-                         ShardSearch::Ask ask, const std::stop_token& stop) {
+                         ShardSearch::Ask ask, const std::stop_token& stop, std::optional<NodeId> first) {
   const auto search =
-      std::make_shared<Search>(links, std::move(map), segment, index, thorough, std::move(ask), stop);
+      std::make_shared<Search>(links, std::move(map), segment, index, thorough, std::move(ask), stop, first);
   return {search->start(), search};
 }
 

@@ -14,11 +14,11 @@ std::optional<NodeId> first_place(const commit::ClusterMap& map, const format::S
                                   std::uint32_t index);
 
 struct ShardSearch {
-  /// It may be read once the reply has come.
   struct Trail {
-    NodeId holder = 0;  ///< Who sent the bytes.
-    /// Spares that did not say whether they have it. Each can have only one of the segment's shards, so the
-    /// reply's failure is that of the shard's own slot.
+    /// Who sent the bytes. Until then, the last node that alone owed an answer.
+    std::atomic<NodeId> holder = 0;
+    /// Once the reply has come: spares that did not say whether they have it. Each can have only one of the
+    /// segment's shards, so the reply's failure is that of the shard's own slot.
     std::set<NodeId> unheard;
   };
   /// Sends one request. Those that are not the `first` may be answered by several nodes at once.
@@ -31,11 +31,12 @@ struct ShardSearch {
   Result<Buffer> finish();
 };
 
-/// Asks the first place, and if that fails all others at once. Unless it is `thorough`, it passes over spares
-/// that are not usable.
+/// Asks `first` or else the first place, and if that fails all others at once. Unless it is `thorough`, it
+/// passes over spares that are not usable.
 ShardSearch search_shard(Links& links, std::shared_ptr<const commit::ClusterMap> map,
                          const format::SegmentRef& segment, std::uint32_t index, bool thorough,
-                         ShardSearch::Ask ask, const std::stop_token& stop = {});
+                         ShardSearch::Ask ask, const std::stop_token& stop = {},
+                         std::optional<NodeId> first = {});
 
 /// A thorough search as a node's own work. See Links::pull.
 ShardSearch pull_shard(Links& links, std::shared_ptr<const commit::ClusterMap> map,

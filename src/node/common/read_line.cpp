@@ -34,9 +34,9 @@ ReadLine::Place ReadLine::add(Owner client, std::size_t bytes) {
           }};
 }
 
-void ReadLine::join_when_short(Spare read, unsigned price) {
+void ReadLine::join_when_short(Spare read, std::uint8_t precedence) {
   std::unique_lock lock(mutex_);
-  spares_.emplace(price, std::move(read));
+  spares_.emplace(precedence, std::move(read));
   start_spares(lock);
 }
 

@@ -27,8 +27,8 @@ class ReadLine : public std::enable_shared_from_this<ReadLine> {
   };
 
   Place join(Owner client, std::size_t bytes);
-  /// Starts the read once the line is short, now or on the thread that shortens it. The cheapest go first.
-  void join_when_short(Spare read, unsigned price);
+  /// Starts the read once the line is short, now or on the thread that shortens it.
+  void join_when_short(Spare read, std::uint8_t precedence);
   /// How long a new read would wait, or zero if that is short or unknown. It learns the pace from being
   /// called often with all that the node has `sent`.
   commit::ReadWait wait(std::uint64_t sent, Instant now);
@@ -43,7 +43,7 @@ class ReadLine : public std::enable_shared_from_this<ReadLine> {
   std::mutex mutex_;
   std::map<Owner, std::size_t> bytes_;
   std::deque<std::pair<Instant, std::uint64_t>> sent_;  ///< Lately, and while the line was long.
-  std::multimap<unsigned, Spare> spares_;
+  std::multimap<std::uint8_t, Spare, std::greater<>> spares_;
   std::size_t swept_spares_ = 0;  ///< How many were left when the withdrawn were last dropped.
   bool starting_ = false;
 };

@@ -79,9 +79,9 @@ ShardService::ShardService(Resources& node, const OutcomeHandler& housekeeper, n
       read(request.id, request.offset, request.length, request.verify, request.priority, reply, client,
            withdrawn);
     };
-    if (request.price > 0 && node_.store.holds(request.id))
+    if (request.stands_in && node_.store.holds(request.id))
       return node_.read_line->join_when_short({call.client, request.length, call.withdrawn, start},
-                                              request.price);
+                                              request.precedence);
     start(request.priority == Priority::checkpoint ? node_.read_line->join(call.client, request.length)
                                                    : nullptr);
   });

@@ -124,7 +124,7 @@ void Stager::read(const ReadArchived& request, Owner client, const Callback<Buff
   shards_.read(
       copy, range.offset, range.length, false, priority,
       [=, this](Result<Buffer> bytes) {
-        if (request.early) return done(std::move(bytes));
+        if (request.unframed) return done(std::move(bytes));
         const auto good = attempt([&] { format::check_frames(bytes.value(), copy.segment, range.offset); });
         if (good.ok()) return done(std::move(bytes));
         // Checking the whole copy makes the store forget it if it is damaged.
@@ -139,7 +139,8 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   const format::FrameRef all = whole(range.segment);
   const bool wholly = cache_.knows(all) || (request.bulk && has_room(range.segment));
   const format::FrameRef fetched = wholly ? all : range;
-  if (request.early && !wholly) return done(Buffer());
+  if (request.unframed && !wholly)
+    return request.bulk ? done(Buffer()) : read_unframed(request, client, done);
   const Millis patience = std::max(request.patience, shortest_patience);
   if (patience < longest_patience_.load()) done = impatience_.bound(patience, std::move(done));
   const bool small = request.priority == Priority::small_read && fetched == range;
@@ -178,6 +179,24 @@ void Stager::read_archive(const ReadArchived& request, Owner client, Callback<Bu
   }
   small ? small_fetches_.run([start] { start({}); }, client)
         : bulk_fetches_.run(fetched.length, client, start);
+}
+
+void Stager::read_unframed(const ReadArchived& request, Owner client, const Callback<Buffer>& done) {
+  const std::uint32_t length = request.range.length;
+  const Millis patience = std::max(request.patience, shortest_patience);
+  const auto load = [=, this, due = after(patience),
+                     reply = impatience_.bound(patience, done)](const TransferWindow::Progress& progress) {
+    reply(attempt([&] {
+      check_due(due);
+      Buffer record;
+      download(
+          {request.range}, fetch_patience(patience, progress), [] {},
+          [&](const Buffer& came) { record = came; }, false);
+      return record.slice(format::shard_header_bytes, length);
+    }));
+  };
+  request.priority == Priority::small_read ? small_fetches_.run([load] { load({}); }, client)
+                                           : bulk_fetches_.run(length, client, load);
 }
 
 // What is fetched ahead and then finds no room would be fetched twice.
@@ -270,7 +289,7 @@ std::size_t Stager::fetch_run(const std::vector<SpanQueue::Fetch>& run,
 
 void Stager::download(const std::vector<format::FrameRef>& ranges, const archive::Patience& patience,
                       const std::function<void()>& before_memory,
-                      const std::function<void(const Buffer&)>& arrived) {
+                      const std::function<void(const Buffer&)>& arrived, bool framed) {
   std::ranges::for_each(ranges, check);
   Buffer record;
   std::optional<Gauge::Busy> busy(Way::archive_read);
@@ -303,7 +322,8 @@ void Stager::download(const std::vector<format::FrameRef>& ranges, const archive
     arrived(std::exchange(record, {}));
   };
   const Instant began = Clock::now();
-  const auto got = attempt([&] { client::download(*node_.archive, ranges, memory, checked, gauged); });
+  const auto got =
+      attempt([&] { client::download(*node_.archive, ranges, memory, checked, gauged, framed); });
   busy.reset();
   unanswered_ = got.code() == Errc::unavailable;
   if (got.code() != Errc::unavailable) impatience_.heard();

@@ -30,6 +30,8 @@ class Stager {
   void admit(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
   void read(const protocol::ReadArchived& request, Owner client, const Callback<Buffer>& done);
   void read_archive(const protocol::ReadArchived& request, Owner client, Callback<Buffer> done);
+  /// Such bytes are neither shared nor kept, as nobody here can check them.
+  void read_unframed(const protocol::ReadArchived& request, Owner client, const Callback<Buffer>& done);
   template <class Order, class Work>
   void take_order(const Order& order, const net::Call<Order>& call, Pool& pool, Work work);
   void read_ahead(const protocol::StageSegment& order, Owner client);
@@ -45,8 +47,8 @@ class Stager {
       const std::function<void()>& before_memory = [] {});
   /// The same for adjacent ranges, in one request. Each is handed on as it comes.
   void download(const std::vector<format::FrameRef>& ranges, const archive::Patience& patience,
-                const std::function<void()>& before_memory,
-                const std::function<void(const Buffer&)>& arrived);
+                const std::function<void()>& before_memory, const std::function<void(const Buffer&)>& arrived,
+                bool framed = true);
   std::size_t fetch_run(const std::vector<SpanQueue::Fetch>& run, const TransferWindow::Progress& progress);
   /// Like download. If the archive fails, it tries a copy that another node has staged.
   Buffer fetch(const format::FrameRef& range, Instant due, const archive::Patience& patience,

@@ -47,7 +47,7 @@ class Common : public testing::Test {
         ++asked[node];
         if (hung[node]) return held.put(call);
         if (missing[node]) return call.reply(Status{Errc::not_found, "missing"});
-        if (read.price > 0) return held.put(call);
+        if (read.stands_in) return held.put(call);
         if (read.most_copies > 0 && copies[node] >= read.most_copies) return call.reply(Buffer());
         ++copies[node];
         call.reply(shards[node].slice(read.offset, read.length));

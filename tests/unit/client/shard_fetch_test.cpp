@@ -52,14 +52,15 @@ class Fetch : public testing::Test {
   }
 
   void serve(NodeId node, const protocol::ReadShard& request, const net::Call<protocol::ReadShard>& call) {
-    if (request.price > 0) ++offers[node];
+    if (request.stands_in) ++offers[node];
+    precedences[node] = request.precedence;
     serve_when_idle(node, request, call);
   }
 
   void serve_when_idle(NodeId node, const protocol::ReadShard& request,
                        const net::Call<protocol::ReadShard>& call) {
     const Callback<Buffer>& reply = call.reply;
-    if (request.price > 0 && !idle[node]) {
+    if (request.stands_in && !idle[node]) {
       if (!call.withdrawn.stop_requested())
         network.schedule(5ms, [=, this] { serve_when_idle(node, request, call); });
       return;
@@ -99,7 +100,11 @@ class Fetch : public testing::Test {
   ShardFetch start(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
     return {links,
             {segment, offset, size},
-            {.priority = priority, .silence = net::test::long_wait, .proxy = proxy, .idle_trip = idle_trip}};
+            {.priority = priority,
+             .silence = net::test::long_wait,
+             .proxy = proxy,
+             .idle_trip = idle_trip,
+             .archive = archive}};
   }
   bool reads(std::uint32_t offset, std::uint32_t size, Priority priority = Priority::checkpoint) {
     return text_of(start(offset, size, priority).finish().value()) == text_of(whole.slice(offset, size));
@@ -126,7 +131,8 @@ class Fetch : public testing::Test {
   std::array<std::atomic<int>, spare + 1> connections{};
   std::array<std::atomic<int>, spare + 1> delays{};  ///< Of its bytes, in ms.
   std::array<std::atomic<bool>, spare + 1> idle{};
-  std::array<std::atomic<int>, spare + 1> offers{};  ///< Requests that wait until it is idle.
+  std::array<std::atomic<int>, spare + 1> offers{};       ///< Requests that wait until it is idle.
+  std::array<std::atomic<int>, spare + 1> precedences{};  ///< Of its last request.
   std::array<std::atomic<std::uint64_t>, spare + 1> readers{};
   std::atomic<bool> second_reader = false;  ///< A node has been asked for shards on two connections.
   std::array<net::test::Mailbox<net::Call<protocol::ReadShard>>, spare + 1> held;
@@ -136,6 +142,7 @@ class Fetch : public testing::Test {
   Links links{network, addresses};
   std::shared_ptr<HostProxy> proxy;
   Millis idle_trip = 200ms;
+  FetchOptions::Archive archive;
 };
 
 TEST_F(Fetch, OnlyTheWantedBytesAreAskedFor) {
@@ -297,6 +304,65 @@ TEST_F(Fetch, AReadInALineThatProvesLongIsWithdrawn) {
   fetch.steer();
   EXPECT_TRUE(net::test::eventually([&] { return call.withdrawn.stop_requested(); }));
   EXPECT_TRUE(text_of(fetch.finish().value()) == text_of(whole));
+}
+
+TEST_F(Fetch, APartStaysInALongLineAndGoesAheadOfWhatIsCheaperToRebuild) {
+  map.read_waits[1] = {10s, true};
+  publish();
+  int last = 0;
+  for (const std::uint32_t count : {3, 2, 1}) {
+    EXPECT_TRUE(reads(shard_bytes, count * shard_bytes - (count == 3 ? shard_bytes / 2 : 0)));
+    EXPECT_EQ(take_asked_bytes()[1], shard_bytes);
+    EXPECT_GT(precedences[1], std::exchange(last, precedences[1]));
+  }
+}
+
+TEST_F(Fetch, TheShardThatParityCannotReplaceGoesFirst) {
+  map.nodes[0].up = false;
+  map.read_waits[1] = map.read_waits[2] = {10s, true};
+  publish();
+  EXPECT_TRUE(reads(0, length));
+  EXPECT_THAT((std::array<int, 2>{precedences[1], precedences[2]}),
+              testing::UnorderedElementsAre(0, UINT8_MAX));
+}
+
+TEST_F(Fetch, TheArchiveSendsOnlyTheShardsThatParityCannotReplace) {
+  std::atomic<std::uint32_t> archived = 0;
+  archive = [&](const format::FrameRef& range, const Callback<Buffer>& done, const std::stop_token&) {
+    archived += range.length;
+    done(whole.slice(range.offset, range.length));
+  };
+  std::mt19937 random(GTEST_FLAG_GET(random_seed));
+  for (int round = 0; round < 300; ++round) {
+    int dead = 0;
+    for (NodeId node = 0; node < width; ++node) {
+      const bool dies = random() % 2 == 0;
+      dead += dies ? 1 : 0;
+      replies[node] = dies ? Reply::busy : Reply::bytes;
+      map.nodes[node].up = !dies || random() % 2 == 0;
+    }
+    publish();
+    const bool all = random() % 3 == 0;
+    const std::uint32_t offset = all ? 0 : random() % length;
+    const std::uint32_t size = all ? length : 1 + random() % (length - offset);
+    ASSERT_TRUE(reads(offset, size, random() % 2 == 0 ? Priority::checkpoint : Priority::small_read))
+        << round;
+    // A span is asked for again if it must grow to rebuild another.
+    EXPECT_LE(archived.exchange(0), std::max(dead - 2, 0) * shard_bytes * (all ? 1 : 2)) << round;
+  }
+}
+
+TEST_F(Fetch, WhatTheArchiveLacksIsNotGoneFromTheBuffer) {
+  archive = [](const format::FrameRef&, const Callback<Buffer>& done, const std::stop_token&) {
+    done(Status{Errc::not_found, "no such pack"});
+  };
+  replies[0] = Reply::busy;
+  replies[1] = replies[2] = Reply::missing;
+  EXPECT_EQ(start(0, length).finish().code(), Errc::unavailable);
+  replies[0] = Reply::bytes;
+  map.nodes[0].up = map.nodes[1].up = map.nodes[2].up = false;
+  publish();
+  EXPECT_TRUE(reads(0, length));
 }
 
 TEST_F(Fetch, OfThreeLateNodesOneIsEnough) {

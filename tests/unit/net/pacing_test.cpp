@@ -146,6 +146,25 @@ TEST_F(Pacing, AReaderHasTwoRepliesUnconfirmedAtMostAndHoldsUpNobody) {
   EXPECT_EQ(slow.read_answering_nudges().call, 3U);
 }
 
+TEST_F(Pacing, RepliesThatWaitGoByPrecedence) {
+  RawPeer slow;
+  slow.join(address);
+  const std::array<std::uint8_t, 6> precedences{200, 200, 10, 90, 10, 50};
+  for (unsigned call = 0; call <= precedences.size(); ++call)
+    slow.write(encoded(Kind::call, call + 1, {keep}));
+  for (const std::uint8_t precedence : precedences) {
+    Outgoing reply = bulk();
+    reply.precedence = precedence;
+    kept.take().respond(std::move(reply));
+  }
+  kept.take().respond(Outgoing{keep, "small"});
+  for (int i = 0; i < 3; ++i) slow.read_answering_nudges();
+  for (const unsigned call : {4, 6, 3, 5}) {
+    slow.write(encoded(Kind::got, 0, {}));
+    EXPECT_EQ(slow.read_answering_nudges().call, call);
+  }
+}
+
 TEST_F(Pacing, AReaderThatClosesFreesItsRepliesAndItsTurns) {
   auto token = std::make_shared<int>();
   {

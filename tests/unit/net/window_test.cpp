@@ -124,6 +124,35 @@ TEST_F(Windows, NobodyStarvesInALineThatStaysLong) {
   EXPECT_LE(longest_wait, 4 * line);
 }
 
+TEST_F(Windows, AWaiterIsPassedOnlyAsOftenAsItsPrecedenceIsLower) {
+  ask_for(1, least);
+  std::vector<int> order;
+  for (const int precedence : {1, 4, 4, 4, 4, 4}) {
+    window->acquire(
+        least, Priority::checkpoint, [&order, precedence](auto) { order.push_back(precedence); }, Owner::none,
+        false, precedence);
+  }
+  end_oldest();
+  EXPECT_THAT(order, testing::ElementsAre(4, 4, 4, 1, 4, 4));
+}
+
+TEST_F(Windows, OneWithAMemoryStartsSmallAgainWhenItHasBeenIdle) {
+  for (const Millis memory : {Millis(1h), -1ms}) {
+    const auto wide = std::make_shared<Window>(Window::Shape{.least_bytes = least, .memory = memory});
+    std::vector<std::shared_ptr<Window::Turn>> turns;
+    const auto ask = [&] {
+      wide->acquire(least, Priority::checkpoint, [&](auto turn) { turns.push_back(std::move(turn)); });
+    };
+    ask();
+    ask();
+    for (std::size_t i = 0; i < tuning::round_samples; ++i) wide->note({0us, false, MiB});
+    ASSERT_GT(wide->size(), least);
+    turns.clear();
+    ask();
+    EXPECT_EQ(wide->size() > least, memory > 0ms);
+  }
+}
+
 TEST_F(Windows, BackgroundWorkGetsOneByteInSixteenBesideCheckpoints) {
   ask_for(3000, 150);
   ask_for(3000, 150, Priority::background);

@@ -9,13 +9,13 @@ using testing::ElementsAre;
 
 class ReadLines : public testing::Test {
  protected:
-  void race(int name, std::uint64_t client, unsigned price, std::stop_token withdrawn = {}) {
+  void race(int name, std::uint64_t client, std::uint8_t precedence, std::stop_token withdrawn = {}) {
     line->join_when_short({Owner{client}, MiB, std::move(withdrawn),
                            [this, name](ReadLine::Place place) {
                              started.push_back(name);
                              racing[name] = std::move(place);
                            }},
-                          price);
+                          precedence);
   }
   void end_race(int name) { std::exchange(racing[name], nullptr); }
   ~ReadLines() override { line->clear(); }
@@ -38,11 +38,11 @@ TEST_F(ReadLines, ARaceWaitsForItsOwnClientsReadsOrForThoseOfSeveralOthers) {
   EXPECT_THAT(started, ElementsAre(2, 3, 1));
 }
 
-TEST_F(ReadLines, TheCheapestRaceGoesFirstAndAWithdrawnOneNever) {
+TEST_F(ReadLines, TheHighestRaceGoesFirstAndAWithdrawnOneNever) {
   auto own = line->join(Owner{1}, MiB);
   std::stop_source call;
-  race(1, 1, 9);
-  race(2, 1, 1, call.get_token());
+  race(1, 1, 1);
+  race(2, 1, 9, call.get_token());
   race(3, 1, 2);
   call.request_stop();
   own.reset();
