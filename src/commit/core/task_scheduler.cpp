@@ -23,6 +23,8 @@ constexpr long most_retried = 16;
 // A try that was longer did more than fail.
 constexpr Millis longest_failure = 30s;
 constexpr Millis passing_fault = 10s;
+constexpr Millis rival_after = 1s;
+constexpr std::size_t most_rivals = 2;
 
 std::size_t stretches_for(std::uint64_t segments, std::size_t nodes) {
   return nodes * std::min(divide_up(segments, nodes * least_stretch_segments), most_stretches_per_node);
@@ -58,6 +60,12 @@ TaskScheduler::Handle TaskScheduler::start(Task task, std::optional<NodeId> pref
   tasks_[++last_id_] = entry;
   roster_.ruling(entry.node).started.emplace_back(last_id_, std::move(task));
   return std::make_unique<Running>(*this, last_id_);
+}
+
+NodeId TaskScheduler::next_up(NodeId node) const {
+  NodeId next = (node + 1) % roster_.size();
+  while (next != node && !roster_.map().up(next)) next = (next + 1) % roster_.size();
+  return next;
 }
 
 void TaskScheduler::finish(NodeId node, TaskId id, TaskResult result) {
@@ -156,15 +164,42 @@ void Spread::collect(TaskScheduler& board, Lane& lane, Millis now) {
     holdings_.add(result.holdings);
     findings_.add(result.packs);
     lane.portion.reset();
+    lane.rivals.clear();
+    lane.tries = 0;
     lane.failed_on.reset();
     lane.failed_elsewhere = false;
     if (fails() && trouble().ok()) failing_.reset();
   } else {
-    failing_ = board.failing(lane.task->kind());
+    failing_ = races_from_ ? std::make_shared<std::monostate>() : board.failing(lane.task->kind());
     if (const NodeId node = lane.task->node(); !result.abandoned)
       lane.failed_elsewhere |= std::exchange(lane.failed_on, node).value_or(node) != node;
   }
   lane.task.reset();
+}
+
+void Spread::race(TaskScheduler& board, Lane& lane, Millis now) {
+  const auto has_ended = [](const auto& one) { return one->result().has_value(); };
+  if (lane.task) lane.rivals.push_back(std::move(lane.task));
+  for (auto ended = std::ranges::find_if(lane.rivals, has_ended); ended != lane.rivals.end();
+       ended = std::ranges::find_if(lane.rivals, has_ended)) {
+    lane.task = std::move(*ended);
+    lane.rivals.erase(ended);
+    collect(board, lane, now);
+  }
+  if (lane.rivals.empty()) return;
+  lane.task = std::move(lane.rivals.back());
+  lane.rivals.pop_back();
+  if (lane.rivals.size() == most_rivals || now - std::max(lane.began, *races_from_) < rival_after) return;
+  NodeId node = board.next_up(lane.task->node());
+  const auto is_there = [&node](const auto& one) { return one->node() == node; };
+  for (std::size_t left = most_rivals; left > 0 && std::ranges::any_of(lane.rivals, is_there); --left)
+    node = board.next_up(node);
+  if (is_there(lane.task) || std::ranges::any_of(lane.rivals, is_there)) return;
+  TaskScheduler::Handle next = board.start(make_(portion(lane.portion.value())), node);
+  if (!next) return;
+  lane.rivals.push_back(std::exchange(lane.task, std::move(next)));
+  lane.began = now;
+  ++lane.tries;
 }
 
 // It never rests for longer than it has been failing, so a passing fault costs no wait behind the hopeless.
@@ -179,6 +214,7 @@ bool Spread::advance(TaskScheduler& board, Millis now, Millis rest) {
   for (std::size_t number = 0; number < lanes_.size(); ++number) {
     Lane& lane = lanes_[number];
     if (lane.task && lane.task->result()) collect(board, lane, now);
+    if (races_from_) race(board, lane, now);
     if (lane.task && patience_ && now - lane.began > *patience_ * (std::int64_t{1} << lane.moves)) {
       board.pass_over(lane.task->node());
       lane.task.reset();
@@ -196,6 +232,8 @@ bool Spread::advance(TaskScheduler& board, Millis now, Millis rest) {
     }
     if (lane.failed_on) board.pass_over(*lane.failed_on);
     lane.began = now;
+    ++lane.tries;
+    if (!first_try) retried_ = now;
     lane.task = board.start(std::move(task), first_try ? lane.node : std::nullopt);
     if (lane.task && !lane.node) lane.node = lane.task->node();
   }

@@ -5,6 +5,7 @@
 #include <deque>
 #include <functional>
 #include <memory>
+#include <ranges>
 
 #include "commit/core/node_sessions.hpp"
 #include "commit/protocol/holding_set.hpp"
@@ -41,6 +42,8 @@ class TaskScheduler {
   /// Runs it on `preferred` if that is up, or else on each node in turn. Null if none is up. It passes over
   /// the nodes that are slow at such work, unless that keeps failing on the others.
   Handle start(Task task, std::optional<NodeId> preferred = {});
+  /// The next after that one that is up, or else itself.
+  NodeId next_up(NodeId node) const;
   /// In a fixed turn, a task that has failed on that node could fall to it every time.
   void pass_over(NodeId node) {
     if ((last_node_ + 1) % roster_.size() == node) last_node_ = node;
@@ -104,7 +107,14 @@ class Spread {
   /// A try that hangs never fails. One that lasts longer than this begins again on the next node, which gets
   /// twice as long.
   void move_on_after(Millis patience) { patience_ = patience; }
-  bool any_done() const { return done_ > 0; }
+  /// For work that someone waits for, and that is cheap to repeat. A try that has lasted a second since that
+  /// time goes on beside another, on up to three nodes. It takes no turns with other work that fails.
+  void race_from(Millis time) { races_from_ = time; }
+  /// When a portion that had failed was last tried again.
+  Millis retried() const { return retried_; }
+  /// Of a portion that has not succeeded.
+  unsigned most_tries() const { return std::ranges::max(lanes_ | std::views::transform(&Lane::tries)); }
+  std::uint32_t done() const { return done_; }
   /// How many portions can run at once.
   std::size_t lanes() const { return lanes_.size(); }
   bool all_started() const { return dealt_ == portions_; }
@@ -137,6 +147,8 @@ class Spread {
   struct Lane {
     std::optional<std::uint32_t> portion;
     TaskScheduler::Handle task;
+    std::vector<TaskScheduler::Handle> rivals;  ///< Earlier tries that still run.
+    unsigned tries = 0;
     std::optional<NodeId> node;  ///< Where each is tried first.
     Status trouble;
     std::vector<NodeId> unread_without;  ///< Of the last result.
@@ -154,6 +166,7 @@ class Spread {
 
   Portion portion(std::uint32_t number) const;
   void collect(TaskScheduler& board, Lane& lane, Millis now);
+  void race(TaskScheduler& board, Lane& lane, Millis now);
   Millis rest_of(const Lane& lane) const;
   /// Cuts its share into pieces, so that no node has to send two shares.
   void split(Lane& lane);
@@ -167,6 +180,8 @@ class Spread {
   std::uint32_t dealt_ = 0;
   std::uint32_t done_ = 0;
   std::optional<Millis> patience_;
+  std::optional<Millis> races_from_;
+  Millis retried_{0};
   TaskScheduler::Failing failing_;
   HoldingSet holdings_;
   PackFindings findings_;

@@ -1,6 +1,8 @@
 #include "commit/drain/evidence.hpp"
 
 #include "archive/archive.hpp"
+#include "commit/core/look_portions.hpp"
+#include "commit/protocol/timing.hpp"
 #include "commit/room/archive_loss.hpp"
 
 namespace cairn::commit {
@@ -15,19 +17,36 @@ struct Terms {
   int life_in_checks = 0;
   Millis least_life{0};
   Millis most_life{0};
+  Millis unasked = for_good;  ///< One that is under way is dropped after so long with no question.
 };
 
 Terms terms_of(Kind kind) {
   switch (kind) {
+    case Kind::own_look:
+    case Kind::look:  // So that writers seldom wait.
+      return {10, 250ms, 30s, 5s};
+    case Kind::read_back:  // A writer that has given up will be back, and must not find it at its start
+                           // again.
+      return {1, 5s, for_good, 6h};
     case Kind::borrowed:
     case Kind::verdict:
       return {0, for_good, for_good};
-    case Kind::whole:
+    case Kind::whole:  // For each of its calls.
       return {1, 5s, for_good};
     default:
       return {};
   }
 }
+
+// No eviction comes later than this after the archive's last answer.
+constexpr Millis fresh_for = 1s;
+// Many nodes end a large look quickly, but it costs the archive no less.
+constexpr std::uint64_t packs_per_ms_of_life = 10;
+constexpr Millis silent_after = 5s;
+constexpr Millis stuck_retry = 1s;
+// A look that gets some answers in each try, and then fails, must not keep its place in line for ever.
+constexpr unsigned most_hopeful_tries = 6;
+constexpr std::uint64_t slow_bytes_per_ms = KiB;
 
 // Of each kind. Those that fail do not count, and those that are slow only for the larger bound.
 constexpr std::size_t most_recent = 8;
@@ -49,9 +68,25 @@ Millis life_of(Kind kind, Millis took) {
   return std::clamp(terms.life_in_checks * took, terms.least_life, terms.most_life);
 }
 
+bool is_look(Kind kind) { return kind <= Kind::look; }
+
+// A slow glance could not follow on without a gap, so it begins as late as it can.
+void refresh(Evidence::Row& look, Millis now, Millis took) {
+  look.glance.reset();
+  look.untold = true;
+  look.fresh_until = now + fresh_for;
+  look.glance_at = took < fresh_for / 2 ? now + fresh_for / 2 : look.fresh_until;
+}
+
 /// Whether the question still has a meaning.
-bool stands(Kind kind, const Record& record) {
-  switch (kind) {
+bool stands(const Ledger& ledger, const Evidence::Question& question) {
+  const Record& record = ledger.at(question.txn);
+  switch (question.kind) {
+    case Kind::own_look:
+    case Kind::look:
+      return is_watched(ledger, record);
+    case Kind::read_back:
+      return true;
     case Kind::reread:  // While an upload is under way, nothing is evicted anyway.
       return !record.failed_reads.empty() && record.state != State::committed && !record.draining_again();
     case Kind::borrowed:
@@ -74,8 +109,15 @@ const Evidence::Row& Evidence::row(const Question& question) const {
 
 Millis Evidence::ask(const Question& question) {
   Row& row = rows_[question];
-  if (state_.now >= row.good_until) start(question, row);
-  return std::max(row.good_until - state_.now, 0ms);
+  const bool looks = is_look(question.kind);
+  if (const auto& loss = state_.ledger.at(question.txn).loss; looks && row.loss != loss) row = {.loss = loss};
+  row.asked = state_.now;
+  // Behind a busy catalog, a node that waits may never ask in time.
+  if (std::exchange(row.untold, false))
+    row.fresh_until = std::max(row.fresh_until, state_.now + terms_of(question.kind).least_life);
+  if (looks) glance_if_due(question, row);
+  if (state_.now >= row.renew_at) start(question, row);
+  return std::max((looks ? std::min(row.good_until, row.fresh_until) : row.good_until) - state_.now, 0ms);
 }
 
 std::optional<Status> Evidence::outcome(const Call& call) {
@@ -98,47 +140,74 @@ bool Evidence::passes(Call call) {
 
 bool Evidence::has_place(Kind kind, bool mends) const {
   const auto taken = places_.find({kind, mends});
-  return kind == Kind::verdict || taken == places_.end() ||
+  return kind <= Kind::read_back || kind == Kind::verdict || taken == places_.end() ||
          (taken->second.recent < most_recent && taken->second.sound < most_sound);
 }
 
 bool Evidence::start(const Question& question) { return start(question, rows_[question]); }
 
 bool Evidence::start(const Question& question, Row& row) {
-  const Record& record = state_.ledger.at(question.txn);
+  const Ledger& ledger = state_.ledger;
+  const Record& record = ledger.at(question.txn);
   const bool mends = question.kind == Kind::whole && record.loss;
-  if (row.check || !compared_ || !stands(question.kind, record) || !has_place(question.kind, mends))
+  if (row.check || !may_check(question.kind) || !stands(ledger, question) || !has_place(question.kind, mends))
     return false;
   // An archive that has no log, or an older one, takes packs too, and yet could not give the version. So a
   // mend waits until the log has taken the loss.
   if (mends && record.published < record.revision) return false;
   if (question.kind == Kind::sample && this->row({Kind::whole, record.txn}).check) return row.wanted = false;
   if (question.kind == Kind::whole) forget({Kind::sample, record.txn});
+  row.subject =
+      question.kind == Kind::read_back ? restart_point(ledger, ledger.run(record.run))->txn : record.txn;
   row.task = task_for(question, row);
   for (Call& call : row.calls | std::views::values) call.started = true;
   row.wanted = false;
-  row.began = state_.now;
+  row.began = row.sound_since = row.answered = state_.now;
+  row.first_part.reset();
   Places& taken = places_[{question.kind, mends}];
   ++taken.sound;
   ++taken.recent;
-  row.check.emplace(spread_for(record, row.task)).advance(state_.tasks, state_.now);
+  row.check.emplace(spread_for(question, row)).advance(state_.tasks, state_.now);
   return true;
 }
 
-std::vector<Evidence::Ended> Evidence::advance(bool compared) {
-  compared_ = compared;
+bool Evidence::is_needed(const Question& question, const Row& row, bool awaited) const {
+  const Ledger& ledger = state_.ledger;
+  if (!stands(ledger, question)) return false;
+  const Millis unasked = state_.now - row.asked;
+  const Terms terms = terms_of(question.kind);
+  // A look serves only the evictions that it was made for, so after a pause the next need a new one.
+  if (is_look(question.kind)) {
+    const bool goes_on = row.check || row.glance || (awaited && row.untold);
+    return row.loss == ledger.at(question.txn).loss &&
+           unasked <= (goes_on ? terms.unasked : timing::node_silence);
+  }
+  if (question.kind == Kind::read_back && row.check)
+    return ledger.at(row.subject).readable() &&
+           unasked <= (row.keeps_failing() ? silent_after : terms.unasked);
+  return row.check || row.wanted || !row.calls.empty() || state_.now < row.good_until;
+}
+
+std::vector<Evidence::Ended> Evidence::advance(Trust trust) {
+  trust_ = trust;
   places_.clear();
   failing_samples_ = 0;
+  // A node that waits asks again only when it has had its answer, which a busy catalog delays.
+  const bool awaited =
+      !rows_.empty() && is_look(rows_.begin()->first.kind) && state_.roster.any_waits_to_evict();
   std::vector<Ended> ended;
   for (auto entry = rows_.begin(); entry != rows_.end();) {
     auto& [question, row] = *entry;
-    const bool meaningful = stands(question.kind, state_.ledger.at(question.txn));
-    if (meaningful && row.check && compared && !collect(question, row, ended)) row.check.reset();
     std::erase_if(row.calls, [this](const auto& one) {
       return state_.now > (one.second.outcome ? one.second.good_until : one.second.asked + call_life);
     });
-    const bool used = row.check || row.wanted || !row.calls.empty() || state_.now < row.good_until;
-    entry = meaningful && used ? std::next(entry) : rows_.erase(entry);
+    if (!is_needed(question, row, awaited)) {
+      entry = rows_.erase(entry);
+      continue;
+    }
+    if (row.glance) collect_glance(row);
+    if (row.check && may_check(question.kind) && !collect(question, row, ended)) row.check.reset();
+    ++entry;
   }
   for (auto& [question, row] : rows_) {
     if (row.wanted) start(question, row);
@@ -146,14 +215,82 @@ std::vector<Evidence::Ended> Evidence::advance(bool compared) {
   return ended;
 }
 
-bool Evidence::collect(const Question& question, Row& row, std::vector<Ended>& ended) {
+void Evidence::hear(const std::set<TxnId>& answered) {
+  for (const TxnId txn : answered) {
+    for (const Kind kind : {Kind::own_look, Kind::look}) {
+      const auto look = rows_.find({kind, txn});
+      if (look != rows_.end() && look->second.check && look->second.check->most_tries() <= most_hopeful_tries)
+        look->second.answered = state_.now;
+    }
+  }
+}
+
+void Evidence::glance_if_due(const Question& question, Row& row) {
+  if (row.glance || state_.now < row.glance_at || row.good_until <= std::max(row.fresh_until, state_.now))
+    return;
+  row.glance = state_.tasks.start(glance_for(question.kind, state_.ledger.at(question.txn)));
+  row.glance_at = state_.now;
+}
+
+// Whatever is amiss is left to a new look.
+void Evidence::collect_glance(Row& row) {
+  const Millis took = state_.now - row.glance_at;
+  const std::optional<TaskResult>& result = row.glance->result();
+  if (result && result->status.ok() && result->packs.lacking.empty()) return refresh(row, state_.now, took);
+  if (result || took > silent_after) row.renew_at = 0ms;
+  if (result) row.good_until = 0ms;
+  if (result && result->status.ok()) row.check.reset();
+  if (result || took > terms_of(Kind::look).most_life) row.glance.reset();
+}
+
+bool Evidence::advance_look(const Question& question, Row& row) {
   Spread& check = row.check.value();
-  Millis rest = check.keeps_failing() && (question.kind == Kind::sample || question.kind == Kind::whole)
-                    ? failing_rest
-                    : 0ms;
-  if (row.task.mends) rest = state_.roster.map().down_nodes().empty() ? 0ms : mend_rest_with_node_down;
-  if (question.kind == Kind::reread && check.has_failed_with(Errc::lost)) rest = hopeless_rest;
-  if (check.advance(state_.tasks, state_.now, rest)) return ended.push_back(conclude(question, row)), false;
+  const std::uint32_t done = check.done();
+  check.race_from(row.answered);
+  const bool ended =
+      check.advance(state_.tasks, state_.now, row.stuck ? stuck_retry - timing::task_retry : 0ms);
+  if (check.done() > done) row.first_part = row.first_part.value_or(state_.now), row.answered = state_.now;
+  if (!ended) {
+    if (state_.now - row.answered > silent_after)
+      row.stuck = true, row.sound_since = row.last_silent = state_.now;
+    return false;
+  }
+  // What was seen before a long silence may have gone since. But one slow pack is silent in every round.
+  if (row.first_part.value() + (row.repeated ? terms_of(Kind::look).most_life : 0ms) >= row.last_silent)
+    return true;
+  row.repeated = true;
+  row.check.reset();
+  return start(question, row), false;
+}
+
+bool Evidence::advance_read_back(const Question& question, Row& row) {
+  Spread& check = row.check.value();
+  if (check.keeps_failing()) row.sound_since = state_.now;
+  // Parts that lag far behind the first may be on a node whose mount hangs.
+  if (check.done() > 0 && !row.first_part) {
+    row.first_part = state_.now;
+    const std::uint64_t part_bytes = state_.ledger.at(question.txn).totals.stored_bytes / check.lanes();
+    check.move_on_after(silent_after + 3 * (state_.now - row.began) + Millis(part_bytes / slow_bytes_per_ms));
+  }
+  // Nobody can read what is in cold storage, and the look still sees that it is there.
+  return check.advance(state_.tasks, state_.now) || archive::in_cold_storage(check.trouble());
+}
+
+Millis Evidence::rest_of(Kind kind, const Row& row) const {
+  if (row.task.mends) return state_.roster.map().down_nodes().empty() ? 0ms : mend_rest_with_node_down;
+  if (kind == Kind::reread) return row.check.value().has_failed_with(Errc::lost) ? hopeless_rest : 0ms;
+  return row.keeps_failing() && (kind == Kind::sample || kind == Kind::whole) ? failing_rest : 0ms;
+}
+
+bool Evidence::collect(const Question& question, Row& row, std::vector<Ended>& ended) {
+  const bool done = is_look(question.kind) ? advance_look(question, row)
+                    : question.kind == Kind::read_back
+                        ? advance_read_back(question, row)
+                        : row.check.value().advance(state_.tasks, state_.now, rest_of(question.kind, row));
+  const Spread& check = row.check.value();
+  row.sound_since = std::max(row.sound_since, check.retried());
+  if (done && (trust_ != Trust::none || check.findings().lacking.empty()))
+    return ended.push_back(conclude(question, row)), false;
   if (check.fails()) return goes_on(question, row);
   Places& taken = places_[{question.kind, row.task.mends}];
   ++taken.sound;
@@ -175,23 +312,45 @@ bool Evidence::goes_on(const Question& question, Row& row) {
 }
 
 Evidence::Ended Evidence::conclude(const Question& question, Row& row) {
-  const Record& record = state_.ledger.at(question.txn);
-  Ended ended{question, row.check.value().findings(), record.loss.has_value(), row.task.failed_reads.size()};
-  const PackFindings& findings = ended.findings;
+  const Record& record = state_.ledger.at(row.subject);
+  const Ended ended{question.kind, record.txn, row.task, row.check.value().findings(),
+                    record.loss.has_value()};
+  if (record.readable()) note(question, ended);
   answer(row, {});
-  if (question.kind != Kind::whole)
-    row.good_until = state_.now + life_of(question.kind, state_.now - row.began);
-  if (!record.readable()) return ended;
+  const Millis took = state_.now - row.sound_since;
+  if (question.kind != Kind::whole) row.renew_at = row.good_until = state_.now + life_of(question.kind, took);
+  if (!is_look(question.kind)) return ended;
+
+  const Millis by_size =
+      std::min(Millis(packs_of(record) / packs_per_ms_of_life), terms_of(Kind::look).most_life);
+  row.good_until = std::max(row.good_until, state_.now + by_size);
+  row.renew_at = (state_.now + row.good_until) / 2;
+  row.asked = state_.now;
+  row.loss = record.loss;
+  row.stuck = row.repeated = false;
+  // The first answers of a look with many rounds may be old by now.
+  const PackFindings& findings = ended.findings;
+  const bool aged =
+      findings.lacking.empty() && findings.requests > CheckTask::packs_at_once && took > fresh_for;
+  aged ? glance_if_due(question, row) : refresh(row, state_.now, took);
+  return ended;
+}
+
+void Evidence::note(const Question& question, const Ended& ended) {
+  const Record& record = state_.ledger.at(ended.subject);
+  const PackFindings& findings = ended.findings;
   if (findings.corrupt || (!findings.lacking.empty() && !record.loss)) {
     std::set<format::PackId>& suspects = suspects_[record.run];
     if (suspects.size() > 3 * most_suspects) suspects.clear();
     std::ranges::copy(findings.lacking | std::views::take(most_suspects),
                       std::inserter(suspects, suspects.end()));
   }
-  if (findings.lacking.empty() && row.task.mends) suspects_.erase(record.run);
-  const bool judged = row.task.mends || (question.kind == Kind::verdict && findings.unreadable);
+  if (findings.lacking.empty() && ended.task.mends) suspects_.erase(record.run);
+  const bool judged = ended.task.mends || (question.kind == Kind::verdict && findings.unreadable);
   record_findings(state_, record.txn, findings, judged);
-  return ended;
+  if (question.txn != record.txn && state_.ledger.at(question.txn).state == State::persisted &&
+      !findings.unreadable)
+    record_findings(state_, question.txn, findings, false);
 }
 
 bool Evidence::answer(Row& row, const Status& status) const {

@@ -12,11 +12,15 @@ class Evidence {
  public:
   /// Each has its line in `terms_of`, and its task in evidence_tasks.cpp.
   enum class Kind : std::uint8_t {
-    reread,    ///< The bytes of its own segments that a node has failed to read.
-    borrowed,  ///< The sizes of what a committed version borrows.
-    sample,    ///< Those of about a thousand packs.
-    verdict,   ///< The same, and whether the buffer can give what is lacking.
-    whole,     ///< All that it needs, as deeply as its calls ask. If it has a loss, this mends that.
+    own_look,   ///< The sizes of all its own packs, which counts only within a second of the archive's last
+                ///< answer.
+    look,       ///< The same with what it borrows.
+    read_back,  ///< The bytes of it that its run's restart point needs, and that the buffer still has.
+    reread,     ///< The bytes of its own segments that a node has failed to read.
+    borrowed,   ///< The sizes of what a committed version borrows.
+    sample,     ///< Those of about a thousand packs.
+    verdict,    ///< The same, and whether the buffer can give what is lacking.
+    whole,      ///< All that it needs, as deeply as its calls ask. If it has a loss, this mends that.
   };
   struct Question {
     Kind kind;
@@ -39,9 +43,25 @@ class Evidence {
     std::optional<Spread> check;  ///< While it is under way.
     CheckTask task;               ///< Of the last check, but for its portion.
     bool wanted = false;          ///< Another is to begin.
+    TxnId subject = TxnId::none;  ///< By whose index it goes.
+    Millis asked{0};
     Millis began{0};
+    Millis sound_since{0};             ///< The time that it has lost must not lengthen its life.
+    std::optional<Millis> first_part;  ///< When one ended.
     Millis good_until{0};
+    Millis renew_at{0};
     std::map<std::uint64_t, Call> calls;
+
+    // The rest is for looks.
+    std::optional<ArchiveLoss> loss;  ///< The version's. The look counts only until that changes.
+    bool stuck = false;               ///< It has been silent for long, and has not ended since.
+    bool repeated = false;
+    bool untold = false;  ///< Nobody has asked since it ended.
+    Millis answered{0};
+    Millis last_silent{0};
+    Millis fresh_until{0};  ///< Till `good_until`, a glance at a few packs is enough to renew this.
+    TaskScheduler::Handle glance;
+    Millis glance_at{0};  ///< When the next is due, or that one began.
 
     bool fails() const { return check && check->fails(); }
     bool keeps_failing() const { return check && check->keeps_failing(); }
@@ -49,19 +69,25 @@ class Evidence {
     Status trouble() const { return check ? check->trouble() : Status{}; }
   };
   struct Ended {
-    Question question;
+    Kind kind;
+    TxnId subject;
+    CheckTask task;
     PackFindings findings;
     bool had_loss = false;  ///< Before those were recorded.
-    std::size_t rereads = 0;
   };
+  /// How the catalog stands to the archive's log. Only what eviction asks is checked before they are
+  /// compared, and a loss waits until it is at least known to be ahead.
+  enum class Trust : std::uint8_t { none, ahead, compared };
 
   explicit Evidence(CoordinatorState& state) : state_(state) {}
 
-  /// Collects checks, and starts those that are wanted. Nothing is done until the catalog has been `compared`
-  /// with the log. Returns those that have ended, with any loss in the record.
-  std::vector<Ended> advance(bool compared);
+  /// Collects checks, and starts those that are wanted. Returns those that have ended, with any loss
+  /// recorded.
+  std::vector<Ended> advance(Trust trust);
+  /// See Evicting::answered.
+  void hear(const std::set<TxnId>& answered);
 
-  /// For how much longer the last check counts. If it does not, another begins.
+  /// For how much longer the last check counts. Another begins when it is due.
   Millis ask(const Question& question);
   /// Begins a check, if its kind has a place and none is under way. Returns whether it did.
   bool start(const Question& question);
@@ -88,28 +114,38 @@ class Evidence {
   bool unanswered() const;
 
  private:
-  using Rows = std::map<Question, Row>;
   /// How many checks are under way without a failure, and how many of those began a moment ago.
   struct Places {
     std::size_t sound = 0;
     std::size_t recent = 0;
   };
 
+  bool may_check(Kind kind) const { return kind <= Kind::read_back || trust_ == Trust::compared; }
   bool start(const Question& question, Row& row);
-  /// These two are in evidence_tasks.cpp.
+  /// These three are in evidence_tasks.cpp.
   CheckTask task_for(const Question& question, const Row& row) const;
-  Spread spread_for(const Record& record, const CheckTask& task);
+  Spread spread_for(const Question& question, const Row& row);
+  static CheckTask glance_for(Kind kind, const Record& record);
+  bool is_needed(const Question& question, const Row& row, bool awaited) const;
+  /// Returns whether the look's parts have all ended, and close enough together.
+  bool advance_look(const Question& question, Row& row);
+  void glance_if_due(const Question& question, Row& row);
+  void collect_glance(Row& row);
+  bool advance_read_back(const Question& question, Row& row);
   /// Returns whether the check is still under way.
   bool collect(const Question& question, Row& row, std::vector<Ended>& ended);
+  /// Before it is tried again.
+  Millis rest_of(Kind kind, const Row& row) const;
   /// For a check that has failed.
   bool goes_on(const Question& question, Row& row);
   Ended conclude(const Question& question, Row& row);
+  void note(const Question& question, const Ended& ended);
   /// Returns whether the check serves patient calls and no others.
   bool answer(Row& row, const Status& status) const;
 
   CoordinatorState& state_;
-  Rows rows_;
-  bool compared_ = false;
+  std::map<Question, Row> rows_;
+  Trust trust_ = Trust::none;
   std::map<std::pair<Kind, bool>, Places> places_;  ///< Mends have their own.
   std::size_t failing_samples_ = 0;
   std::map<std::string, std::set<format::PackId>> suspects_;

@@ -9,6 +9,11 @@ namespace {
 using Scope = CheckTask::Scope;
 
 constexpr std::uint64_t packs_per_sample = 1024;
+constexpr std::uint64_t glanced_segments = 4096;
+
+std::uint64_t segments_needed(const Record& record) {
+  return std::max(segments_of(record), record.totals.bytes / limits::segment_bytes);
+}
 
 /// As deep as the deepest call that waits.
 CheckTask whole_task(const Ledger& ledger, const Record& record, const Evidence::Row& row) {
@@ -38,6 +43,16 @@ CheckTask Evidence::task_for(const Question& question, const Row& row) const {
   const Record& record = ledger.at(question.txn);
   CheckTask task{.scope = Scope::sample};
   switch (question.kind) {
+    case Kind::own_look:
+      return {.scope = Scope::own_look};
+    case Kind::look:
+      return {.scope = Scope::look};
+    case Kind::read_back:
+      return {.scope = ledger.at(row.subject).state == State::persisted ? Scope::whole : Scope::borrowed,
+              .reads = true,
+              .log_end = ledger.cluster().log_position,
+              .only_of = record.txn,
+              .only_buffered = true};
     case Kind::reread:
       // Only a readable version can have a loss. The checks of a pruned one's heirs read its suspects.
       return {.scope = Scope::reread,
@@ -66,33 +81,44 @@ CheckTask Evidence::task_for(const Question& question, const Row& row) const {
   return task;
 }
 
-Spread Evidence::spread_for(const Record& record, const CheckTask& task) {
-  const auto in_parts = [&](std::uint32_t parts, const CheckTask& each, auto portion_of) {
-    return Spread(record.root, 0, parts, [part = each, portion_of](const Portion& portion) mutable {
-      return part.portion = portion_of(portion), part;
-    });
-  };
+CheckTask Evidence::glance_for(Kind kind, const Record& record) {
+  const format::Stretch first{0, static_cast<std::uint32_t>(1 + segments_needed(record) / glanced_segments)};
+  return {.portion = {.root = record.root, .stretch = first},
+          .scope = kind == Kind::look ? Scope::look : Scope::own_look,
+          .glances = true};
+}
+
+Spread Evidence::spread_for(const Question& question, const Row& row) {
+  const Ledger& ledger = state_.ledger;
+  const Record& record = ledger.at(row.subject);
+  const CheckTask& task = row.task;
+  const auto with = [](CheckTask part, const Portion& portion) { return part.portion = portion, part; };
   const std::size_t nodes = state_.roster.up_nodes().size();
   const auto samples = static_cast<std::uint32_t>(1 + packs_of(record) / packs_per_sample);
-  if (task.scope == Scope::reread) return in_parts(1, task, std::identity());
-  if (task.scope == Scope::sample) {
-    const Portion slice{record.root, static_cast<std::uint32_t>(state_.random() % samples), samples};
-    return in_parts(1, task, [slice](const Portion&) { return slice; });
+  if (task.scope == Scope::reread || task.scope == Scope::sample) {
+    Portion slice{record.root};
+    if (task.scope == Scope::sample)
+      slice = {record.root, static_cast<std::uint32_t>(state_.random() % samples), samples};
+    return {record.root, 0, 1, [only = with(task, slice)](const Portion&) { return only; }};
   }
   // With nothing to read or mend, a large version needs only a look, which can go by listings.
-  const bool moves_data = task.mends || task.reads || task.reads_evicted || !task.corrupt.empty();
+  const bool moves_data =
+      task.mends || task.reads || task.reads_evicted || task.reads_exposed || !task.corrupt.empty();
   const std::uint32_t lookers = look_parts(record, nodes);
-  if (task.scope == Scope::whole && !moves_data && !task.reads_exposed && task.suspects.empty() &&
-      lookers > 1) {
-    return in_parts(
-        lookers, {.scope = Scope::look, .log_end = state_.ledger.cluster().log_position},
-        [&record](const Portion& portion) { return look_portion(record, portion.part, portion.parts); });
+  if (task.is_look() || (task.scope == Scope::whole && !moves_data && task.suspects.empty() && lookers > 1)) {
+    const Scope scope = task.is_look() ? task.scope : Scope::look;
+    return {record.root, 0, lookers, [&ledger, txn = record.txn, scope](const Portion& part) {
+              // The parts add up only if all are of the same archive, so a node with an older copy must fail.
+              return CheckTask{.portion = look_portion(ledger.at(txn), part.part, part.parts),
+                               .scope = scope,
+                               .log_end = part.parts > 1 ? ledger.cluster().log_position : 0};
+            }};
   }
   // Every portion of a small table reads all of it, so only those that move data are cut finely.
-  const std::uint64_t segments = std::max(task.scope == Scope::whole ? segments_of(record) : 0,
-                                          record.base ? record.totals.bytes / limits::segment_bytes : 0);
-  return {record.root, segments, std::min<std::size_t>(nodes, moves_data ? packs_of(record) : samples),
-          [part = task](const Portion& portion) mutable { return part.portion = portion, part; }};
+  const std::size_t parts =
+      std::min<std::size_t>(nodes, moves_data ? packs_of(ledger.at(question.txn)) : samples);
+  return {record.root, record.base ? segments_needed(record) : segments_of(record), parts,
+          std::bind_front(with, task)};
 }
 
 }  // namespace cairn::commit

@@ -66,7 +66,7 @@ void PackAudit::advance(const std::vector<Evidence::Ended>& ended) {
 }
 
 void PackAudit::follow_up(const Evidence::Ended& ended) {
-  const Record& record = state_.ledger.at(ended.question.txn);
+  const Record& record = state_.ledger.at(ended.subject);
   const PackFindings& findings = ended.findings;
   if (!findings.lacking.empty() && !ended.had_loss && record.readable()) {
     least_rest_ = rest_after_loss;
@@ -75,14 +75,14 @@ void PackAudit::follow_up(const Evidence::Ended& ended) {
     if (point != nullptr && point != &record && point->base && !point->loss)
       evidence_.want({findings.corrupt ? Kind::whole : Kind::sample, point->txn});
   }
-  if (ended.question.kind == Kind::sample) {
+  if (ended.kind == Kind::sample) {
     sample_requests_ += findings.requests;
     // Someone may have put the packs back.
     if (ended.had_loss && findings.lacking.empty()) evidence_.want({Kind::whole, record.txn});
   }
   // One that was pruned meanwhile can have no loss, so it is read again.
-  if (ended.rereads > 0 && (record.readable() || !findings.corrupt))
-    forget_failed_reads(state_.ledger, record, ended.rereads);
+  if (ended.kind == Kind::reread && (record.readable() || !findings.corrupt))
+    forget_failed_reads(state_.ledger, record, ended.task.failed_reads.size());
 }
 
 void PackAudit::start_rereads() {

@@ -117,51 +117,25 @@ std::uint64_t free_unevicted(const NodeSessions& roster) {
   return nodes.empty() ? 0 : free_on(std::ranges::min(nodes, {}, free_on)) * nodes.size();
 }
 
-/// The persisted versions that nodes may hold, in the order of eviction, from the first that a restart needs.
-/// Such a one is read back from the archive before it goes, and holds up those behind it.
-class ReadBackLine {
- public:
-  explicit ReadBackLine(const CoordinatorState& state) : ledger_(state.ledger) {
-    std::uint64_t oldest = UINT64_MAX;
-    for (const NodeId node : state.roster.writable_nodes())
-      oldest = std::min(oldest, state.roster.facts(node).evicting.oldest.value_or(UINT64_MAX));
-    for (const auto& [name, run] : ledger_.runs()) {
-      for (const TxnId txn : run.readable | std::views::values | std::views::reverse) {
-        const Record& record = ledger_.at(txn);
-        if (record.order < oldest) break;
-        if (record.state == State::persisted) line_.push_back(&record);
-      }
-    }
-    std::ranges::sort(line_, {}, &Record::order);
-    line_.erase(line_.begin(),
-                std::ranges::find_if(line_, [this](const Record* one) { return is_read(*one); }));
-  }
+/// A smaller one costs no more than the look that comes before every eviction.
+bool is_read_back(const Ledger& ledger, const Record& record) {
+  return record.totals.stored_bytes >= MiB && may_serve_restart(ledger, record.txn);
+}
 
-  std::uint64_t footprint() const {
-    std::uint64_t all = 0;
-    for (const Record* record : line_) all += record->totals.footprint;
-    return all;
+/// The persisted versions that nodes may hold, in the order of eviction, from the first that is read back
+/// before it goes, and so holds up those behind it.
+std::vector<const Record*> behind_read_backs(const CoordinatorState& state) {
+  std::uint64_t oldest = UINT64_MAX;
+  for (const NodeId node : state.roster.writable_nodes())
+    oldest = std::min(oldest, state.roster.facts(node).evicting.oldest.value_or(UINT64_MAX));
+  std::vector<const Record*> line;
+  const auto& persisted = state.ledger.persisted();
+  for (auto turn = persisted.lower_bound({oldest, TxnId::none}); turn != persisted.end(); ++turn) {
+    const Record& record = state.ledger.at(turn->second);
+    if (!line.empty() || is_read_back(state.ledger, record)) line.push_back(&record);
   }
-
-  /// The stored bytes that are read before so much of the line's room is free.
-  std::uint64_t bytes_to_read(std::uint64_t room) const {
-    std::uint64_t stored = 0;
-    for (auto record = line_.begin(); record != line_.end() && room > 0; ++record) {
-      if (is_read(**record)) stored += (*record)->totals.stored_bytes;
-      room = less(room, (*record)->totals.footprint);
-    }
-    return stored;
-  }
-
- private:
-  /// A smaller one costs no more than the look that comes before every eviction.
-  bool is_read(const Record& record) const {
-    return record.totals.stored_bytes >= MiB && may_serve_restart(ledger_, record.txn);
-  }
-
-  const Ledger& ledger_;
-  std::vector<const Record*> line_;
-};
+  return line;
+}
 
 }  // namespace
 
@@ -179,13 +153,14 @@ Advice advise(const CoordinatorState& state, const OpenVersions& versions, const
   const std::uint64_t ahead =
       shares.large_ones_drain() ? shares.offer(run, shares.free_with_overdraft(room)) : 0;
   const std::uint64_t unlimited = std::max(less(room.free(), for_others), ahead);
-  const ReadBackLine read_backs(state);
+  const std::vector<const Record*> line = behind_read_backs(state);
+  std::uint64_t held_up = 0;
+  for (const Record* record : line) held_up += record->totals.footprint;
   const std::uint64_t unevicted = less(free_unevicted(state.roster), room.wanted);
-  const std::uint64_t evictable =
-      less(state.roster.live_capacity(), room.used() + room.wanted + read_backs.footprint());
-  const std::uint64_t at_once = in_outage                     ? unevicted
-                                : read_backs.footprint() == 0 ? UINT64_MAX
-                                                              : std::max(unevicted, evictable);
+  const std::uint64_t evictable = less(state.roster.live_capacity(), room.used() + room.wanted + held_up);
+  const std::uint64_t at_once = in_outage      ? unevicted
+                                : held_up == 0 ? UINT64_MAX
+                                               : std::max(unevicted, evictable);
   const QuotaRoom quotas(state.ledger, versions);
   const QuotaRoom::Left left = quotas.left(run);
   const std::uint64_t free = std::min({at_once, unlimited, left.bytes});
@@ -212,7 +187,11 @@ Advice advise(const CoordinatorState& state, const OpenVersions& versions, const
     to_drain = std::max(to_drain, bytes_to_drain(state.ledger, versions, parity, less(needed, left.bytes), 0,
                                                  left.quota->prefix));
   }
-  const std::uint64_t to_read = read_backs.bytes_to_read(less(needed, at_once));
+  std::uint64_t to_read = 0;
+  for (std::uint64_t lacking = less(needed, at_once); const Record* record : line) {
+    if (lacking > 0 && is_read_back(state.ledger, *record)) to_read += record->totals.stored_bytes;
+    lacking = less(lacking, record->totals.footprint);
+  }
   const std::optional<Millis> draining = pace.time_for(to_drain);
   const std::optional<Millis> reading = DrainPace{pace.bytes_per_s}.time_for(to_read);
   if (to_drain + to_read > 0 && draining && reading) advice.wait = *draining + *reading;

@@ -1,5 +1,5 @@
 // Holds back the eviction of a version until the coordinator has cleared it, and makes room ahead of need.
-// See commit/drain/eviction_leases.hpp and commit/room/room_ahead.hpp.
+// See commit/drain/eviction_rule.hpp and commit/room/room_ahead.hpp.
 #pragma once
 
 #include <map>
