@@ -78,6 +78,12 @@ void refresh(Evidence::Row& look, Millis now, Millis took) {
   look.glance_at = took < fresh_for / 2 ? now + fresh_for / 2 : look.fresh_until;
 }
 
+// A check that has found an index lacking has seen nothing of the rest.
+bool is_outdated(const Ledger& ledger, Kind kind, const Evidence::Row& row) {
+  const bool goes_by_loss = is_look(kind) || (kind == Kind::read_back && !row.check);
+  return goes_by_loss && row.subject != TxnId::none && row.loss != ledger.at(row.subject).loss;
+}
+
 /// Whether the question still has a meaning.
 bool stands(const Ledger& ledger, const Evidence::Question& question) {
   const Record& record = ledger.at(question.txn);
@@ -110,7 +116,7 @@ const Evidence::Row& Evidence::row(const Question& question) const {
 Millis Evidence::ask(const Question& question) {
   Row& row = rows_[question];
   const bool looks = is_look(question.kind);
-  if (const auto& loss = state_.ledger.at(question.txn).loss; looks && row.loss != loss) row = {.loss = loss};
+  if (is_outdated(state_.ledger, question.kind, row)) row = {};
   row.asked = state_.now;
   // Behind a busy catalog, a node that waits may never ask in time.
   if (std::exchange(row.untold, false))
@@ -164,6 +170,7 @@ bool Evidence::start(const Question& question, Row& row) {
   row.wanted = false;
   row.began = row.sound_since = row.answered = state_.now;
   row.first_part.reset();
+  row.loss = ledger.at(row.subject).loss;
   Places& taken = places_[{question.kind, mends}];
   ++taken.sound;
   ++taken.recent;
@@ -173,14 +180,13 @@ bool Evidence::start(const Question& question, Row& row) {
 
 bool Evidence::is_needed(const Question& question, const Row& row, bool awaited) const {
   const Ledger& ledger = state_.ledger;
-  if (!stands(ledger, question)) return false;
+  if (!stands(ledger, question) || is_outdated(ledger, question.kind, row)) return false;
   const Millis unasked = state_.now - row.asked;
   const Terms terms = terms_of(question.kind);
   // A look serves only the evictions that it was made for, so after a pause the next need a new one.
   if (is_look(question.kind)) {
     const bool goes_on = row.check || row.glance || (awaited && row.untold);
-    return row.loss == ledger.at(question.txn).loss &&
-           unasked <= (goes_on ? terms.unasked : timing::node_silence);
+    return unasked <= (goes_on ? terms.unasked : timing::node_silence);
   }
   if (question.kind == Kind::read_back && row.check)
     return ledger.at(row.subject).readable() &&
@@ -316,6 +322,7 @@ Evidence::Ended Evidence::conclude(const Question& question, Row& row) {
   const Ended ended{question.kind, record.txn, row.task, row.check.value().findings(),
                     record.loss.has_value()};
   if (record.readable()) note(question, ended);
+  row.loss = record.loss;
   answer(row, {});
   const Millis took = state_.now - row.sound_since;
   if (question.kind != Kind::whole) row.renew_at = row.good_until = state_.now + life_of(question.kind, took);
@@ -326,7 +333,6 @@ Evidence::Ended Evidence::conclude(const Question& question, Row& row) {
   row.good_until = std::max(row.good_until, state_.now + by_size);
   row.renew_at = (state_.now + row.good_until) / 2;
   row.asked = state_.now;
-  row.loss = record.loss;
   row.stuck = row.repeated = false;
   // The first answers of a look with many rounds may be old by now.
   const PackFindings& findings = ended.findings;

@@ -40,10 +40,11 @@ class Evidence {
     Millis good_until{0};
   };
   struct Row {
-    std::optional<Spread> check;  ///< While it is under way.
-    CheckTask task;               ///< Of the last check, but for its portion.
-    bool wanted = false;          ///< Another is to begin.
-    TxnId subject = TxnId::none;  ///< By whose index it goes.
+    std::optional<Spread> check;      ///< While it is under way.
+    CheckTask task;                   ///< Of the last check, but for its portion.
+    bool wanted = false;              ///< Another is to begin.
+    TxnId subject = TxnId::none;      ///< By whose index it goes.
+    std::optional<ArchiveLoss> loss;  ///< That one's. No eviction goes by the check once this has changed.
     Millis asked{0};
     Millis began{0};
     Millis sound_since{0};             ///< The time that it has lost must not lengthen its life.
@@ -53,8 +54,7 @@ class Evidence {
     std::map<std::uint64_t, Call> calls;
 
     // The rest is for looks.
-    std::optional<ArchiveLoss> loss;  ///< The version's. The look counts only until that changes.
-    bool stuck = false;               ///< It has been silent for long, and has not ended since.
+    bool stuck = false;  ///< It has been silent for long, and has not ended since.
     bool repeated = false;
     bool untold = false;  ///< Nobody has asked since it ended.
     Millis answered{0};
