@@ -194,7 +194,7 @@ bool MembershipChanges::may_need(TxnId open, NodeId leaving) const {
 
 bool MembershipChanges::long_dead(NodeId node) const {
   // Before the first version there is nothing to move, and a new cluster's nodes may still be starting.
-  if (state_.ledger.records().empty()) return false;
+  if (!state_.ledger.has_records()) return false;
   const NodeSessions& roster = state_.roster;
   return !roster.map().up(node) && state_.now - roster.last_up(node) > state_.settings.replace_after;
 }
@@ -230,7 +230,7 @@ std::string MembershipChanges::obstacle(NodeId leaving) const {
   const ClusterRecord& cluster = state_.ledger.cluster();
   const bool doubted =
       state_.uncompared() || drain_.may_be_behind() || cluster.archive_behind || cluster.log_lacks_records;
-  if (doubted && !dead && !state_.ledger.records().empty())
+  if (doubted && !dead && state_.ledger.has_records())
     return "the archive to show that it has the persisted versions";
   if (const auto kept = only_buffered(state_.ledger); !kept.empty() && !dead)
     return name_of(*kept.front()) + ", which the archive has lost, to be persisted again or replaced";

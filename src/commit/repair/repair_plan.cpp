@@ -138,9 +138,9 @@ std::vector<TxnId> RepairPlan::doubted_bases(const Record& record) const {
 bool RepairPlan::start(TxnId txn, std::size_t places) {
   if (running_.size() >= places) return false;
   const Record& record = state_.ledger.at(txn);
-  const auto make = [this, &record](const Portion& portion) {
-    RepairTask task{portion, record.state != State::committed};
-    if (const auto found = lenders_.find(record.txn); found != lenders_.end()) task.lenders = found->second;
+  const auto make = [this, txn](const Portion& portion) {
+    RepairTask task{portion, state_.ledger.at(txn).state != State::committed};
+    if (const auto found = lenders_.find(txn); found != lenders_.end()) task.lenders = found->second;
     return task;
   };
   if (due_.at(txn).at > state_.now || running_.contains(txn)) return true;
