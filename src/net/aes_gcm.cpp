@@ -12,6 +12,7 @@
 #endif
 
 #include "base/keys.hpp"
+#include "base/limits.hpp"
 #include "base/openssl_use.hpp"
 
 namespace cairn::net {
@@ -87,14 +88,18 @@ const IMB_MGR* ipsec_functions() {
   return functions;
 }
 
-/// What is sent has mostly left the caches, and the cipher is too busy to load far ahead by itself. So it
-/// works in short steps, each of which asks for the bytes a page further on. Those may be another record's.
-constexpr std::size_t step_bytes = 1536;
-
-void prefetch_beyond(ByteView step) {
+/// Plain bytes, or their place, have mostly left the caches, and the cipher is too busy to load far ahead by
+/// itself. So it works in steps, each of which asks for the bytes a page further on. Those may be another
+/// record's. `step` gets an offset and a size.
+void in_steps(ByteView plain, const auto& step) {
+  constexpr std::size_t step_bytes = 3 * KiB;
   constexpr std::size_t line_bytes = 64;
-  for (std::size_t at = 0; at < step.size(); at += line_bytes)
-    __builtin_prefetch(step.data() + page_bytes + at);
+  for (std::size_t at = 0; at < plain.size(); at += step_bytes) {
+    const std::size_t size = std::min(step_bytes, plain.size() - at);
+    for (std::size_t line = at; line < at + size; line += line_bytes)
+      __builtin_prefetch(plain.data() + page_bytes + line);
+    step(at, size);
+  }
 }
 
 class IpsecGcm final : public AesGcm {
@@ -108,12 +113,10 @@ class IpsecGcm final : public AesGcm {
     gcm_context_data state;
     IMB_AES128_GCM_INIT(functions_, &key_, &state, raw(nonce.data()), raw(header.data()), header.size());
     for (const ByteView piece : pieces) {
-      for (std::size_t at = 0; at < piece.size(); at += step_bytes) {
-        const ByteView step = piece.subspan(at, std::min(step_bytes, piece.size() - at));
-        prefetch_beyond(step);
-        IMB_AES128_GCM_ENC_UPDATE(functions_, &key_, &state, raw(out), raw(step.data()), step.size());
-        out += step.size();
-      }
+      in_steps(piece, [&](std::size_t at, std::size_t size) {
+        IMB_AES128_GCM_ENC_UPDATE(functions_, &key_, &state, raw(out + at), raw(&piece[at]), size);
+      });
+      out += piece.size();
     }
     IMB_AES128_GCM_ENC_FINALIZE(functions_, &key_, &state, raw(out), tag_bytes);
   }
@@ -121,8 +124,11 @@ class IpsecGcm final : public AesGcm {
   bool open(const Nonce& nonce, ByteView header, ByteView sealed, std::byte* out) override {
     gcm_context_data state;
     Tag tag{};
-    IMB_AES128_GCM_DEC(functions_, &key_, &state, raw(out), raw(sealed.data()), sealed.size() - tag_bytes,
-                       raw(nonce.data()), raw(header.data()), header.size(), tag.data(), tag_bytes);
+    IMB_AES128_GCM_INIT(functions_, &key_, &state, raw(nonce.data()), raw(header.data()), header.size());
+    in_steps({out, sealed.size() - tag_bytes}, [&](std::size_t at, std::size_t size) {
+      IMB_AES128_GCM_DEC_UPDATE(functions_, &key_, &state, raw(out + at), raw(&sealed[at]), size);
+    });
+    IMB_AES128_GCM_DEC_FINALIZE(functions_, &key_, &state, tag.data(), tag_bytes);
     return CRYPTO_memcmp(tag.data(), sealed.last(tag_bytes).data(), tag_bytes) == 0;
   }
 
