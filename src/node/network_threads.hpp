@@ -16,7 +16,7 @@ inline unsigned network_threads(const ClusterConfig& config, NodeId self) {
       std::ranges::count_if(config.nodes, [&own = config.nodes[self]](const NodeConfig& node) {
         return &node != &own && !node.retired && node.address.host == own.address.host;
       });
-  return std::clamp<long>(usable_cores() / (others + 1), 2, 16);
+  return std::clamp<long>(usable_cores() / (others + 1), 2, 32);
 }
 
 }  // namespace cairn::node
