@@ -92,13 +92,13 @@ def one_node(options: argparse.Namespace, tls: str, stand_in: bool = False) -> F
             cluster.run("env", *preload, options.build / "bin/cairn", "up", cluster.folder)
         pid = (cluster.folder / "node-0.pid").read_text().strip()
         return both_ways(cluster.run(options.build / "bin/replay_bench", config, pid,
-                                     "--bytes", options.bytes, "--shard", options.shard,
+                                     "--bytes", options.bytes, "--shard", options.shard << 10,
                                      "--threads", len(rest), *(["--ends-only"] if stand_in else [])))
 
 
 def roof(options: argparse.Namespace) -> Figures:
     return both_ways(subprocess.check_output(
-        [options.build / "bin/roof_bench", f"--bytes={options.bytes}", f"--shard={options.shard}",
+        [options.build / "bin/roof_bench", f"--bytes={options.bytes}", f"--shard={options.shard << 10}",
          f"--cores={options.cores}"], text=True))
 
 
@@ -136,7 +136,7 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, default=32)
     parser.add_argument("--cores", type=int, default=12, help="of the node that is measured alone")
     parser.add_argument("--bytes", type=int, default=2 << 30, help="in one version")
-    parser.add_argument("--shard", type=int, default=494 << 10, help="its bytes; large ranks send 1 MiB")
+    parser.add_argument("--shard", type=int, default=494, help="in KiB; a large rank's have 1022")
     parser.add_argument("--data", default="field", help="of the small ranks, as for `cairn bench`")
     parser.add_argument("--rounds", type=int, default=3)
     options = parser.parse_args()

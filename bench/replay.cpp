@@ -151,6 +151,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--ends-only", options.ends_only, "Compare only what bench/fast_disk.cpp keeps of a shard");
   CLI11_PARSE(app, argc, argv);
 
+  if (options.ends_only && options.shard_bytes % cairn::page_bytes != cairn::page_bytes / 2)
+    cairn::fail(cairn::Errc::invalid, "the stand-in disk needs shards that end in the middle of a page");
   Replay replay(options);
   const std::uint32_t first = options.connections;
   const std::uint32_t end = first + cairn::divide_up(options.bytes, options.shard_bytes);
