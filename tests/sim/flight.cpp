@@ -1,50 +1,96 @@
 #include "sim/flight.hpp"
 
+#include "client/cluster/links.hpp"
 #include "sim/node.hpp"
 
 namespace cairn::sim {
+namespace {
 
-Flight::Flight(World& world, Process& sender, SegmentNumber segment, Schedule::Action news)
-    : world_(world), sender_(sender), segment_(segment), news_(std::move(news)), last_synced_(world.now()) {}
+// A lost message stands for a connection that breaks after this long.
+constexpr Millis broken_after = 700ms;
 
-std::optional<commit::Holding> Flight::advance(const commit::ClusterMap& map) {
-  const Segment& segment = world_.tiers.segment(segment_);
-  const std::size_t missing = segment.ref.placement.shards() - holders_.size();
-  if (missing == 0 || (missing == 1 && stalled() > (full_ ? 1s : 150ms))) {
-    commit::Holding holding{segment.ref.placement};
-    for (const auto& [slot, holder] : holders_) holding.holders.push_back(holder);
-    return holding;
+}  // namespace
+
+Flight::Flight(World& world, Process& sender, const commit::ClusterMap& map, SegmentNumber segment,
+               Schedule::Action news, std::set<NodeId> shunned)
+    : world_(world),
+      sender_(sender),
+      map_(map),
+      segment_(segment),
+      news_(std::move(news)),
+      flight_(map, world.tiers.segment(segment).ref, now(), std::move(shunned)),
+      calls_(flight_.places().size()) {}
+
+const std::optional<commit::Holding>& Flight::advance() {
+  if (holding_) return holding_;
+  for (std::size_t place = 0; place < calls_.size(); ++place) {
+    const Millis silence = world_.now() - calls_[place].heard;
+    if (flight_.places()[place].called() && silence >= broken_after) {
+      ++calls_[place].number;
+      flight_.take_answer(place, Status{Errc::unavailable, "the connection broke"}, now());
+    }
+    flight_.note_silence(map_, place, silence >= client::silence_grace, now());
   }
-  if (world_.now() < send_at_) return std::nullopt;
-  send_at_ = world_.now() + 250ms;
-  for (const std::uint8_t slot : segment.slots()) {
-    const auto nodes = segment.holders(map.groups, slot);
-    if (!holders_.contains(slot) && !nodes.empty()) put(slot, nodes.front());
-  }
-  return std::nullopt;
+  flight_.forget_dead(map_, now());
+  holding_ = flight_.settle(map_, now());
+  if (holding_) count(*holding_);
+  if (holding_) return holding_;
+  for (const std::size_t place : flight_.make_offers(map_, now())) offer(place);
+  return holding_;
 }
 
-bool Flight::stranded(const commit::ClusterMap& map) const {
-  const Segment& segment = world_.tiers.segment(segment_);
-  return !full_ && std::ranges::count_if(segment.slots(), [&](std::uint8_t slot) {
-                     const auto nodes = segment.holders(map.groups, slot);
-                     return !holders_.contains(slot) && (nodes.empty() || !map.up(nodes.front()));
-                   }) >= 2;
+void Flight::count(const commit::Holding& holding) {
+  const format::Placement& own = flight_.segment().placement;
+  world_.counts["detours"] += std::popcount<std::uint16_t>(holding.placement.slots & ~own.slots);
+  world_.counts["shards left out"] += own.shards() - holding.holders.size();
+  world_.counts["shards sent twice"] += flight_.repeats();
 }
 
-void Flight::put(std::uint8_t slot, NodeId id) {
-  Node& node = world_.node(id);
+void Flight::call(std::size_t place, std::function<Reaction(Node&)> serve) {
+  Node& node = world_.node(flight_.places()[place].node);
+  calls_[place].heard = world_.now();
+  const auto answer = [weak = weak_from_this(), place,
+                       number = ++calls_[place].number](const Reaction& react) {
+    const auto self = weak.lock();
+    if (!self || self->holding_ || self->calls_[place].number != number) return;
+    ++self->calls_[place].number;
+    react(*self);
+    if (self->advance()) self->news_();
+  };
+  if (!node.process.alive && world_.random.percent(50)) {
+    return world_.schedule.after(sender_, 2ms, std::bind_front(answer, [place](Flight& self) {
+                                   self.flight_.take_answer(place, Status{Errc::unavailable, "refused"},
+                                                            self.now());
+                                 }));
+  }
+  // A node's line is at times long, and mostly so if it is slow.
+  const bool waits = !world_.calm && world_.random.percent(node.slow.link || node.slow.disk ? 60 : 5);
+  const Millis line = waits ? world_.random.between(50ms, 450ms) : 0ms;
+  world_.schedule.send(sender_, node.process,
+                       [=, &world = world_, &sender = sender_, &node, life = sender_.life] {
+                         world.schedule.after(node.process, line, [=, &world, &sender, &node] {
+                           const Reaction react = serve(node);
+                           if (sender.life == life)
+                             world.schedule.send(node.process, sender, std::bind_front(answer, react));
+                         });
+                       });
+}
+
+void Flight::offer(std::size_t place) {
+  if (calls_.size() == flight_.segment().placement.shards()) return take_turn(place);
+  call(place, [place](Node&) { return [place](Flight& self) { self.take_turn(place); }; });
+}
+
+void Flight::take_turn(std::size_t place) {
+  const std::optional<std::uint32_t> index = flight_.take_turn(map_, place, now());
+  if (!index) return;
+  const Shard shard{segment_, flight_.segment().slot_of(*index)};
   // The shard is synced when this runs, so a crash before then drops it.
-  world_.schedule.send(sender_, node.process, [self = shared_from_this(), &node, slot, life = sender_.life] {
-    const Errc stored = self->world_.tiers.put(node.id, {self->segment_, slot});
-    if (self->sender_.life != life) return;
-    const commit::Holder holder{slot, node.id, node.boot()};
-    self->world_.schedule.send(node.process, self->sender_, [self, stored, holder] {
-      self->full_ |= stored == Errc::buffer_full;
-      if (stored != Errc::ok || !self->holders_.emplace(holder.slot, holder).second) return;
-      self->last_synced_ = self->world_.now();
-      if (self->synced() == self->world_.tiers.segment(self->segment_).ref.placement.shards()) self->news_();
-    });
+  call(place, [&tiers = world_.tiers, shard, place](Node& node) {
+    const Errc code = tiers.put(node.id, shard);
+    const auto answer = code == Errc::io ? Result<protocol::Stored>(Status{code, "its disk has failed"})
+                                         : protocol::Stored{code == Errc::ok ? node.boot() : 0};
+    return [place, answer](Flight& self) { self.flight_.take_answer(place, answer, self.now()); };
   });
 }
 

@@ -11,6 +11,7 @@ namespace cairn::sim {
 namespace {
 
 using commit::TaskResult;
+using Finding = client::Survey::Finding;
 using Stage = commit::SweepTask::Stage;
 /// Empty to take another step.
 using Step = std::optional<TaskResult>;
@@ -49,6 +50,7 @@ class Work : public std::enable_shared_from_this<Work> {
  private:
   const commit::ClusterMap& map() const { return node_.relay().map(); }
   bool answers(NodeId other) { return world_.schedule.answers(node_.process, world_.node(other).process); }
+  Finding survey(SegmentNumber number) { return world_.tiers.survey(node_.process, map(), number); }
   Errc read(SegmentNumber number) { return world_.tiers.read(node_.process, map(), number); }
 
   Status take_in(const commit::BuildTask& task, commit::PartyId party, const Keys& keys) {
@@ -96,12 +98,13 @@ class Work : public std::enable_shared_from_this<Work> {
     Tiers& tiers = world_.tiers;
     if (!flight_) {
       if (Status trouble = gather(task); !trouble.ok()) return TaskResult{std::move(trouble)};
-      const auto own = tiers.place(map(), task.txn, 4 * KiB);
+      client::Placer placer(map(), [](NodeId) { return false; }, world_.random.next() >> 1);
+      const auto own = tiers.place(placer, map(), task.txn, 4 * KiB);
       if (!own) return failed(Errc::unavailable, "fewer than three nodes are up");
       index_.segments.push_back(*own);
-      flight_ = std::make_shared<Flight>(world_, node_.process, *own, [] {});
+      flight_ = std::make_shared<Flight>(world_, node_.process, map(), *own, [] {});
     }
-    if (const auto holding = flight_->advance(map())) {
+    if (const auto holding = flight_->advance()) {
       if (overlap_) return failed(Errc::invalid, reason_for(Flaw::overlap));
       // With a false count, segments that were placed anew would pass for the padding of tiny ones.
       const bool claims_huge_table = world_.random.percent(3) && !tiers.outweighs_copies(index_);
@@ -121,16 +124,8 @@ class Work : public std::enable_shared_from_this<Work> {
     const auto& txns = world_.tiers.disks[node_.id].txns;
     if (!txns.contains(txn)) return led;
     for (const Shard& own : txns.at(txn).shards) {
-      const Segment& segment = world_.tiers.segment(own.first);
-      const auto held_before = [&](std::uint8_t slot) {
-        return slot < own.second && std::ranges::any_of(
-                                        segment.holders(map().groups, slot),
-                                        [&](NodeId node) {
-                                          return map().up(node) &&
-                                                 world_.tiers.holds(node, {own.first, slot});
-                                        });
-      };
-      if (std::ranges::none_of(segment.slots(), held_before) && read(own.first) == Errc::ok)
+      const Finding finding = survey(own.first);
+      if (finding.readable() && finding.segment.slot_of(std::countr_zero(finding.held)) == own.second)
         led.push_back(own.first);
     }
     return led;
@@ -143,34 +138,40 @@ class Work : public std::enable_shared_from_this<Work> {
     const bool open = task.open != TxnId::none;
     std::vector<SegmentNumber> segments =
         open ? led_segments(task.open) : tiers.index(task.portion.root).segments;
+    const bool names_nodes = task.awaited && !open;
+    const auto unread = [&](Errc code, SegmentNumber number) {
+      return TaskResult{
+          .status = {code, "a segment cannot be read"},
+          .unread_without = names_nodes ? survey(number).unreadable_without(map()) : std::vector<NodeId>()};
+    };
     if (const Errc code = open ? Errc::ok : read(segments.back()); code != Errc::ok)
-      return failed(code, "no index");
+      return unread(code, segments.back());
     if (!open) {
       std::ranges::copy_if(
           tiers.index(task.portion.root).borrowed, std::back_inserter(segments),
           [&](SegmentNumber number) { return task.lenders.contains(tiers.segment(number).ref.id.pack.txn); });
-    }
-    for (NodeId other = 0; other < world_.plan.nodes; ++other) {
-      if (map().up(other) && !answers(other)) return failed(Errc::unavailable, "a node gives no inventory");
     }
     if (map().groups.empty()) return failed(Errc::unavailable, "no map");
     result_.emplace();
     for (commit::SegmentShare share(task.portion, task.lost_slots); const SegmentNumber number : segments) {
       const Segment& segment = tiers.segment(number);
       if (!in_stretch(task.portion, number) || !share.takes(segment.ref)) continue;
-      commit::Holding& holding = result_->holdings.emplace_back(segment.ref.placement);
-      for (const std::uint8_t slot : segment.slots()) {
-        const auto holders = segment.holders(map().groups, slot);
-        if (holders.empty() || !map().up(holders.front())) continue;
-        const NodeId holder = holders.front();
-        if (!tiers.holds(holder, {number, slot})) {
-          if (const Errc code = read(number); code != Errc::ok)
-            return failed(code, "a segment cannot be read");
-          if (tiers.put(holder, {number, slot}) != Errc::ok) continue;
-          ++world_.counts[open ? "shards of open versions repaired" : "shards repaired"];
-        }
-        holding.holders.push_back({slot, holder, world_.node(holder).boot()});
+      const Finding finding = survey(number);
+      if (names_nodes && !task.lenders.contains(segment.ref.id.pack.txn) &&
+          !finding.unreadable_without(map()).empty())
+        return unread(Errc::unavailable, number);
+      commit::Holding& holding = result_->holdings.emplace_back(finding.holding(map()));
+      for (const commit::Gap& gap : finding.gaps(map(), commit::extent_of(task))) {
+        if (const Errc code = read(number); code != Errc::ok) return unread(code, number);
+        if (!answers(gap.node) || tiers.put(gap.node, {number, segment.ref.slot_of(gap.index)}) != Errc::ok)
+          continue;
+        commit::fill_gap(holding, gap, world_.node(gap.node).boot());
+        ++world_.counts[open ? "shards of open versions repaired" : "shards repaired"];
+        if (gap.slot != segment.ref.slot_of(gap.index)) ++world_.counts["shards repaired onto spares"];
       }
+      if (finding.unanswered.empty()) continue;
+      if (!commit::has_margin(holding)) return TaskResult{finding.unanswered.begin()->second};
+      ++world_.counts["segments repaired without an answer"];
     }
     return {};
   }
@@ -280,15 +281,7 @@ class Work : public std::enable_shared_from_this<Work> {
       const Segment& segment = world_.tiers.segment(number);
       if (number == index.segments.back() || !task.portion.covers(segment.ref.id.pack)) continue;
       result_->packs.lenders.insert(segment.ref.id.pack.txn);
-      commit::Holding holding{segment.ref.placement};
-      std::set<NodeId> nodes;
-      for (const std::uint8_t slot : segment.slots()) {
-        const auto holders = segment.holders(map().groups, slot);
-        if (holders.empty() || !map().up(holders.front())) continue;
-        const NodeId holder = holders.front();
-        if (answers(holder) && world_.tiers.holds(holder, {number, slot}) && nodes.insert(holder).second)
-          holding.holders.push_back({slot, holder, world_.node(holder).boot()});
-      }
+      const commit::Holding holding = survey(number).holding(map());
       if (commit::has_margin(holding)) {
         result_->holdings.push_back(holding);
       } else if (!archive_answers()) {

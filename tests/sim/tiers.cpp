@@ -1,6 +1,5 @@
 #include "sim/tiers.hpp"
 
-#include "commit/protocol/stripes.hpp"
 #include "sim/node.hpp"
 
 namespace cairn::sim {
@@ -18,27 +17,39 @@ std::span<const NodeId> Segment::holders(const std::vector<commit::Group>& group
   return groups[group][slot];
 }
 
+std::vector<commit::Slot> Segment::spares(const std::vector<commit::Group>& groups) const {
+  std::vector<commit::Slot> all;
+  for (std::uint8_t slot = 0; ref.has_spares() && slot < widest_stripe; ++slot) {
+    const auto nodes = holders(groups, slot);
+    if ((ref.placement.slots >> slot & 1) == 0 && !nodes.empty())
+      all.emplace_back(nodes.begin(), nodes.end());
+  }
+  return all;
+}
+
 Tiers::Tiers(World& world) : disks(world.plan.nodes), world_(world) {}
 
-std::optional<SegmentNumber> Tiers::place(const commit::ClusterMap& map, TxnId txn, std::uint32_t length) {
-  if (map.groups.empty()) return std::nullopt;
-  Random& random = world_.random;
-  const std::uint16_t group = random.below(map.groups.size());
-  commit::StripeChoice choice(
-      map, map.groups[group], [&](NodeId node) { return map.write_weight(node); }, map.tight);
-  if (choice.width() == 0) choice = {map, map.groups[group]};
-  if (choice.width() == 0) return std::nullopt;
-  const std::uint32_t wanted =
-      length < world_.plan.segment_bytes / 2
-          ? random.between(map.protection().narrowest(), map.protection().narrowest() + 1)
-          : widest_stripe;
-  const auto placement = format::Placement::of(
-      group, choice.draw(std::min(wanted, choice.width()), random.next()), map.protection());
+std::optional<SegmentNumber> Tiers::place(client::Placer& placer, const commit::ClusterMap& map, TxnId txn,
+                                          std::uint32_t length) {
+  const format::SegmentId id{{.txn = txn, .number = static_cast<SegmentNumber>(segments_.size())}};
+  const auto placement = placer.place(map, id, length);
+  return placement ? std::optional(add(map, txn, length, *placement)) : std::nullopt;
+}
+
+std::optional<SegmentNumber> Tiers::place_anew(const commit::ClusterMap& map, SegmentNumber number,
+                                               const std::set<NodeId>& shunned) {
+  const format::SegmentRef& before = segments_[number].ref;
+  const auto placement = client::Placer::place_anew(map, before, shunned);
+  return placement ? std::optional(add(map, before.id.pack.txn, before.length, *placement)) : std::nullopt;
+}
+
+SegmentNumber Tiers::add(const commit::ClusterMap& map, TxnId txn, std::uint32_t length,
+                         format::Placement placement) {
   if (map.protection() != Protection{}) ++world_.counts["stripes with three parity shards"];
   const auto number = static_cast<SegmentNumber>(segments_.size());
   segments_.push_back({{{{.txn = txn, .number = number}}, length, placement}});
   for (const std::uint8_t slot : segments_.back().slots())
-    world_.oracle.placed(txn, map.groups[group][slot].front());
+    world_.oracle.placed(txn, map.groups[placement.group_number()][slot].front());
   return number;
 }
 
@@ -136,17 +147,17 @@ Errc Tiers::read(const Process& reader, const commit::ClusterMap& map, SegmentNu
   const Segment& segment = segments_[number];
   if (segment.archived && archive_up) return Errc::ok;
   if (map.groups.empty()) return Errc::unavailable;
+  const auto answers = [&](NodeId node) {
+    return world_.schedule.answers(reader, world_.node(node).process) && !disks[node].failed;
+  };
   std::uint32_t got = 0;
-  std::uint32_t unknown = 0;
+  std::uint32_t unknown = std::ranges::count_if(segment.spares(map.groups), [&](const commit::Slot& spare) {
+    return !std::ranges::all_of(spare, answers);
+  });
   for (const std::uint8_t slot : segment.slots()) {
-    const auto holders = segment.holders(map.groups, slot);
-    const auto answers = [&](NodeId node) {
-      return world_.schedule.answers(reader, world_.node(node).process) && !disks[node].failed;
-    };
-    if (std::ranges::any_of(holders,
-                            [&](NodeId node) { return answers(node) && holds(node, {number, slot}); })) {
+    if (is_found(map.groups, {number, slot}, answers)) {
       ++got;
-    } else if (!std::ranges::all_of(holders, answers)) {
+    } else if (!std::ranges::all_of(segment.holders(map.groups, slot), answers)) {
       ++unknown;
     }
   }
@@ -155,19 +166,60 @@ Errc Tiers::read(const Process& reader, const commit::ClusterMap& map, SegmentNu
   return archive_up && got + unknown < needed ? Errc::lost : Errc::unavailable;
 }
 
+client::Survey::Finding Tiers::survey(const Process& asker, const commit::ClusterMap& map,
+                                      SegmentNumber number) const {
+  const Segment& segment = segments_[number];
+  client::Survey::Finding finding{segment.ref};
+  const auto look = [&](std::uint8_t slot, std::uint32_t index) {
+    const auto holders = segment.holders(map.groups, slot);
+    for (const NodeId node : holders) {
+      if (!map.up(node)) continue;
+      if (!world_.schedule.answers(asker, world_.node(node).process)) {
+        finding.unanswered[node] = {Errc::unavailable, "a node gives no inventory"};
+      } else if (holds(node, {number, segment.ref.slot_of(index)})) {
+        finding.add(map, index, node == holders.front() ? std::optional(slot) : std::nullopt,
+                    world_.node(node).boot());
+      }
+    }
+  };
+  const std::uint32_t shards = segment.ref.placement.shards();
+  for (std::uint32_t index = 0; index < shards; ++index) look(segment.ref.slot_of(index), index);
+  const std::uint32_t at_home = finding.in_place;
+  for (const std::uint32_t spare : map.spare_slots(segment.ref)) {
+    for (std::uint32_t index = 0; index < shards; ++index) {
+      if ((at_home >> index & 1) == 0) look(spare, index);
+    }
+  }
+  return finding;
+}
+
+bool Tiers::is_found(const std::vector<commit::Group>& groups, Shard shard,
+                     const std::function<bool(NodeId)>& counts) const {
+  const Segment& segment = segments_[shard.first];
+  const auto has = [&](NodeId node) { return holds(node, shard) && counts(node); };
+  return std::ranges::any_of(segment.holders(groups, shard.second), has) ||
+         std::ranges::any_of(segment.spares(groups),
+                             [&](const commit::Slot& spare) { return std::ranges::any_of(spare, has); });
+}
+
+bool Tiers::in_place(const std::vector<commit::Group>& groups, Shard shard) const {
+  const Segment& segment = segments_[shard.first];
+  const auto own = segment.holders(groups, shard.second);
+  return (!own.empty() && holds(own.front(), shard)) ||
+         std::ranges::any_of(segment.spares(groups),
+                             [&](const commit::Slot& spare) { return holds(spare.front(), shard); });
+}
+
 bool Tiers::whole(const std::vector<commit::Group>& groups, SegmentNumber number) const {
-  return std::ranges::all_of(segments_[number].slots(), [&](std::uint8_t slot) {
-    const auto holders = segments_[number].holders(groups, slot);
-    return !holders.empty() && holds(holders.front(), {number, slot});
-  });
+  return std::ranges::all_of(segments_[number].slots(),
+                             [&](std::uint8_t slot) { return in_place(groups, {number, slot}); });
 }
 
 bool Tiers::exists(const std::vector<commit::Group>& groups, SegmentNumber number) const {
   const Segment& segment = segments_[number];
   if (segment.archived) return true;
   const auto held = std::ranges::count_if(segment.slots(), [&](std::uint8_t slot) {
-    return std::ranges::any_of(segment.holders(groups, slot),
-                               [&](NodeId node) { return holds(node, {number, slot}); });
+    return is_found(groups, {number, slot}, [](NodeId) { return true; });
   });
   return held >= segment.ref.placement.data_shards();
 }

@@ -5,7 +5,8 @@
 #include <set>
 
 #include "catalog/diagnosis.hpp"
-#include "commit/protocol/messages.hpp"
+#include "client/segments/placement.hpp"
+#include "client/segments/survey.hpp"
 #include "sim/schedule.hpp"
 
 namespace cairn::sim {
@@ -14,7 +15,7 @@ struct World;
 
 /// Each segment is a pack of its own, and the pack's number is this.
 using SegmentNumber = std::uint32_t;
-using Shard = std::pair<SegmentNumber, std::uint8_t>;  ///< And its slot.
+using Shard = std::pair<SegmentNumber, std::uint8_t>;  ///< And its own slot, wherever it lies.
 
 struct Segment {
   format::SegmentRef ref;
@@ -26,6 +27,8 @@ struct Segment {
 
   std::vector<std::uint8_t> slots() const;
   std::span<const NodeId> holders(const std::vector<commit::Group>& groups, std::uint8_t slot) const;
+  /// The holders of the slots in which any of its shards may lie.
+  std::vector<commit::Slot> spares(const std::vector<commit::Group>& groups) const;
 };
 
 /// What a build must find. It meets a repeated key as it merges, and boxes that overlap only once the index
@@ -83,8 +86,11 @@ class Tiers {
  public:
   explicit Tiers(World& world);
 
-  /// Places a new segment on nodes that the map shows as up. Empty if they are too few.
-  std::optional<SegmentNumber> place(const commit::ClusterMap& map, TxnId txn, std::uint32_t length);
+  /// These two are empty if too few nodes are up. Another number stands for the other names of the shards.
+  std::optional<SegmentNumber> place(client::Placer& placer, const commit::ClusterMap& map, TxnId txn,
+                                     std::uint32_t length);
+  std::optional<SegmentNumber> place_anew(const commit::ClusterMap& map, SegmentNumber number,
+                                          const std::set<NodeId>& shunned);
   Segment& segment(SegmentNumber number) { return segments_[number]; }
   std::uint64_t footprint(SegmentNumber number) const;
   /// Whether its transaction has placed more than three copies of its segments would take.
@@ -110,10 +116,14 @@ class Tiers {
 
   /// Reads from either tier. Fails with Unavailable, or with Lost if the segment is surely gone.
   Errc read(const Process& reader, const commit::ClusterMap& map, SegmentNumber number) const;
+  /// Asks as client::Survey does.
+  client::Survey::Finding survey(const Process& asker, const commit::ClusterMap& map,
+                                 SegmentNumber number) const;
   /// Whether it could be read with every node and the archive up.
   bool exists(const std::vector<commit::Group>& groups, SegmentNumber number) const;
 
-  /// Whether each of its shards is on the node that has the slot.
+  /// Whether it is on the node that has its slot, or a spare.
+  bool in_place(const std::vector<commit::Group>& groups, Shard shard) const;
   bool whole(const std::vector<commit::Group>& groups, SegmentNumber number) const;
 
   std::vector<Disk> disks;
@@ -123,6 +133,11 @@ class Tiers {
   std::uint32_t late_uploads = 0;  ///< Given up by their senders, and yet to land.
 
  private:
+  SegmentNumber add(const commit::ClusterMap& map, TxnId txn, std::uint32_t length,
+                    format::Placement placement);
+  /// Whether it is on a node that `counts`, and that has or had its slot or a spare.
+  bool is_found(const std::vector<commit::Group>& groups, Shard shard,
+                const std::function<bool(NodeId)>& counts) const;
   std::uint64_t shard_bytes(Shard shard) const { return segments_[shard.first].ref.shard_bytes(); }
 
   World& world_;

@@ -9,7 +9,10 @@ Writer::Writer(World& world, Rank& rank, commit::Report report, const Script& sc
       party_(&rank.join(std::move(report), [this] { advance(); })),
       began_(world.now()),
       early_(world.random.percent(70)),
-      carries_keys_(world.random.percent(60)) {
+      carries_keys_(world.random.percent(60)),
+      placer_(
+          rank.map(), [this](NodeId node) { return world_.now() < suspected_until_[node]; },
+          world.random.next() >> 1) {
   // So many stay at the home.
   if (world.random.percent(30)) receipt_.raw_key_bytes = limits::message_head_bytes;
 }
@@ -31,32 +34,42 @@ void Writer::advance() {
   }
 }
 
+// Like the library, it asks for no room first.
+void Writer::move_if_failed() {
+  auto shunned = flight_->advance() ? std::nullopt : flight_->failed_nodes();
+  // Otherwise receipts would seldom be revised.
+  if (!shunned && writing().receipt && !receipt_.revised && flight_->obstacle().ok() &&
+      world_.random.percent(2))
+    shunned.emplace();
+  const auto anew = shunned ? world_.tiers.place_anew(rank_.map(), *sealed_, *shunned) : std::nullopt;
+  if (!anew) return;
+  ++world_.counts["segments placed anew"];
+  sealed_ = anew;
+  receipt_.revised = writing().receipt.has_value();
+  receipt_.totals.footprint += world_.tiers.footprint(*anew);
+  launch(std::move(*shunned));
+}
+
+void Writer::launch(std::set<NodeId> shunned) {
+  flight_ = std::make_shared<Flight>(
+      world_, rank_.process, rank_.map(), *sealed_, [this] { advance(); }, std::move(shunned));
+  flight_->advance();
+}
+
 void Writer::write() {
   Tiers& tiers = world_.tiers;
-  // The library also moves a segment away from slow nodes.
-  const bool slow = writing().receipt && !receipt_.revised && world_.random.percent(2);
-  if (flight_ && (flight_->stranded(rank_.map()) || (slow && !flight_->met_full_node()))) {
-    // Another number stands for the other names of its shards. Like the library, it asks for no room first.
-    if (const auto anew = tiers.place(rank_.map(), writing().txn, tiers.segment(*sealed_).ref.length)) {
-      ++world_.counts["segments placed anew"];
-      sealed_ = anew;
-      receipt_.revised = writing().receipt.has_value();
-      receipt_.totals.footprint += tiers.footprint(*anew);
-      flight_ = std::make_shared<Flight>(world_, rank_.process, *anew, [this] { advance(); });
-    }
-  }
+  if (flight_) move_if_failed();
   if (flight_) {
-    const auto holding = flight_->advance(rank_.map());
-    const bool held = !holding && flight_->stalled() > 250ms;
-    party_->changed |= std::exchange(writing().held, held) != held;
+    const auto holding = flight_->advance();
+    for (const auto& [node, time] : flight_->take_suspects()) suspected_until_[node] = world_.now() + time;
+    const Status obstacle = holding ? Status{} : flight_->obstacle();
+    party_->changed |= std::exchange(writing().held, !obstacle.ok()) == obstacle.ok();
     if (!holding) {
       const WriteOptions& options = writing().options;
-      const bool full = flight_->met_full_node();
-      const Millis limit = !full                                 ? world_.plan.patience
+      const Millis limit = obstacle.code != Errc::buffer_full    ? world_.plan.patience
                            : options.when_full == WhenFull::wait ? options.room_wait
                                                                  : 1s;
-      if (flight_->stalled() > limit)
-        give_up({full ? Errc::buffer_full : Errc::unavailable, "too few nodes"});
+      if (!obstacle.ok() && flight_->stalled() > limit) give_up(obstacle);
       return;
     }
     (writing().receipt ? receipt_.last_holdings : receipt_.holdings).push_back(*holding);
@@ -75,9 +88,11 @@ void Writer::write() {
     return hand_in();
   }
   if (!sealed_) {
-    const auto length =
-        world_.random.between(world_.plan.segment_bytes / 4, world_.plan.segment_bytes) / script_.shrink;
-    sealed_ = tiers.place(rank_.map(), writing().txn, length);
+    // A short one has a narrow stripe, and the shortest have no spares.
+    const std::uint64_t longest =
+        !world_.calm && world_.random.percent(25) ? 48 * KiB : world_.plan.segment_bytes;
+    const auto length = world_.random.between(longest / 4, longest) / script_.shrink;
+    sealed_ = tiers.place(placer_, rank_.map(), writing().txn, length);
     ++writing().progress;
     party_->changed = true;
     if (!sealed_) return;
@@ -85,8 +100,7 @@ void Writer::write() {
   }
   const bool early = early_ && keys_.segments.size() + 1 == script_.segments;
   if (!await_room(receipt_.totals.footprint + (early ? 4 * KiB : 0))) return;
-  flight_ = std::make_shared<Flight>(world_, rank_.process, *sealed_, [this] { advance(); });
-  flight_->advance(rank_.map());
+  launch();
   if (!early) return;
   Keys keys = keys_;
   keys.segments.push_back(*sealed_);

@@ -26,6 +26,8 @@ class Writer {
  private:
   void advance();
   void write();
+  void move_if_failed();
+  void launch(std::set<NodeId> shunned = {});
   bool await_room(std::uint64_t wanted);
   void report_receipt(Keys& keys, bool early);
   void hand_in();
@@ -41,6 +43,8 @@ class Writer {
   Millis began_;
   const bool early_;  ///< It hands in a receipt while its last segment is on its way.
   const bool carries_keys_;
+  std::map<NodeId, Millis> suspected_until_;
+  client::Placer placer_;
   Millis busy_until_{0};
   Millis stop_waiting_at_ = Millis::max();
 

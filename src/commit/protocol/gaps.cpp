@@ -5,7 +5,8 @@
 namespace cairn::commit {
 
 std::vector<Gap> choose_gaps(const ClusterMap& map, const format::SegmentRef& segment, Holding found,
-                             const std::map<std::uint8_t, std::uint8_t>& slots, Mend mend) {
+                             const std::map<std::uint8_t, std::uint8_t>& slots, Mend mend,
+                             const std::function<bool(NodeId)>& silent) {
   std::vector<Gap> gaps;
   Seating seating(segment);
   for (const auto& [index, slot] : slots) seating.seat(slot, index);
@@ -19,7 +20,7 @@ std::vector<Gap> choose_gaps(const ClusterMap& map, const format::SegmentRef& se
   };
   const auto in_own_slot = [&](std::uint8_t index) -> std::optional<Gap> {
     const auto holders = map.holders(segment, index);
-    if (holders.empty() || !map.up(holders.front())) return std::nullopt;
+    if (holders.empty() || !map.up(holders.front()) || silent(holders.front())) return std::nullopt;
     // Once the missed node is up again, nothing tells which of a node's two slots is its own.
     const auto is_held = [&](const Slot& slot) { return !slot.empty() && slot.front() == holders.front(); };
     const Group& group = map.groups[segment.placement.group_number()];
@@ -40,7 +41,9 @@ std::vector<Gap> choose_gaps(const ClusterMap& map, const format::SegmentRef& se
       const NodeId node = map.node_in(segment, slot).value();
       const auto guest = seating.shard_in(slot);
       const auto home = guest && slots.contains(*guest) ? in_own_slot(*guest) : std::nullopt;
-      if (!map.takes_new_segments(node) || (taken ? !home || home->borrowed : guest.has_value())) continue;
+      if (!map.takes_new_segments(node) || silent(node) ||
+          (taken ? !home || home->borrowed : guest.has_value()))
+        continue;
       for (std::uint8_t index = 0; index < segment.placement.shards() && !has_margin(found); ++index) {
         Seating trial = seating;
         trial.seat(slot, index);

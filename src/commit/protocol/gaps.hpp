@@ -20,9 +20,16 @@ enum class Mend : std::uint8_t {
   own_slots,  ///< The same without the spares, which a writer may still be using.
 };
 
-/// `found` has the shards that are in place, and `slots` gives by index where each of those lies.
-std::vector<Gap> choose_gaps(const ClusterMap& map, const format::SegmentRef& segment, Holding found,
-                             const std::map<std::uint8_t, std::uint8_t>& slots, Mend mend);
+inline Mend extent_of(const RepairTask& task) {
+  return task.sparing ? Mend::margin : task.open != TxnId::none ? Mend::own_slots : Mend::all;
+}
+
+/// `found` has the shards that are in place, and `slots` gives by index where each of those lies. A node that
+/// is `silent` gets none.
+std::vector<Gap> choose_gaps(
+    const ClusterMap& map, const format::SegmentRef& segment, Holding found,
+    const std::map<std::uint8_t, std::uint8_t>& slots, Mend mend,
+    const std::function<bool(NodeId)>& silent = [](NodeId) { return false; });
 
 /// Notes that the gap's node has stored its shard. Call it in the order of the gaps.
 void fill_gap(Holding& holding, const Gap& gap, BootId boot);
