@@ -17,13 +17,21 @@ namespace cairn {
 struct Address {
   std::string host;
   std::uint16_t port = 0;
+  /// The numeric addresses of the host's further network cards. They are no part of its identity.
+  std::vector<std::string> others;
 
-  auto operator<=>(const Address&) const = default;
+  std::vector<std::string> hosts() const;
+  bool operator==(const Address& other) const { return host == other.host && port == other.port; }
+  auto operator<=>(const Address& other) const {
+    return std::tie(host, port) <=> std::tie(other.host, other.port);
+  }
 };
 
 /// "host:port", with brackets around an IPv6 host.
 std::string to_string(const Address& address);
-/// The reverse. Without a port, it is `default_port`, unless that is 0. Throws Invalid.
+/// "host+other+other:port".
+std::string in_full(const Address& address);
+/// The reverse of both. Without a port, it is `default_port`, unless that is 0. Throws Invalid.
 Address parse_address(std::string_view text, std::uint16_t default_port = 0);
 
 struct ArchiveConfig {

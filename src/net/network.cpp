@@ -16,6 +16,7 @@ struct Network::Impl {
   bool backs_off() const { return identity->credential.id != CredentialId::node; }
 
   const std::shared_ptr<const Identity> identity;
+  PathBook paths;
   Loops loops;
   std::mutex mutex;  ///< Guards the next four.
   std::optional<Loops> receivers;
@@ -39,7 +40,8 @@ std::uint16_t Network::listen(const Address& address, ServerHooks hooks) {
 }
 
 std::shared_ptr<Channel> Network::connect(const Address& address, ChannelHooks hooks) {
-  return make_channel(impl_->loops.next(), impl_->identity, address, std::move(hooks));
+  return make_channel(impl_->loops.next(), impl_->identity, address, std::move(hooks),
+                      impl_->paths.to(address));
 }
 
 std::shared_ptr<Channel> Network::connect_for_bulk(const Address& address, ChannelHooks hooks) {
@@ -50,7 +52,7 @@ std::shared_ptr<Channel> Network::connect_for_bulk(const Address& address, Chann
     (void)attempt(
         [&] { impl_->receivers.emplace(std::min(spare, tuning::bulk_threads), impl_->backs_off()); });
   Loops& loops = impl_->receivers ? *impl_->receivers : impl_->loops;
-  return make_channel(loops.next(), impl_->identity, address, std::move(hooks));
+  return make_channel(loops.next(), impl_->identity, address, std::move(hooks), impl_->paths.to(address));
 }
 
 std::shared_ptr<Channel> Network::share_on_host(const std::string& name, Millis open_for, ServerHooks server,

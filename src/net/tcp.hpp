@@ -14,8 +14,10 @@ constexpr std::uint8_t code_point(Dscp dscp, Traffic traffic) {
 
 /// Looks up the name in the background, and tries its addresses in turn. Call it on the loop's thread,
 /// where `done` runs later. Dropping the result, on that thread too, gives up without calling `done`.
+/// `from` is one of this host's addresses, or empty.
 [[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address, std::uint8_t point,
-                                         Callback<std::unique_ptr<Stream>> done);
+                                         Callback<std::unique_ptr<Stream>> done,
+                                         const std::string& from = {});
 
 /// Runs on the thread of the loop to which the stream belongs.
 using OnAccept = std::function<void(const std::shared_ptr<Loop>&, std::unique_ptr<Stream>)>;
@@ -24,7 +26,7 @@ using OnAccept = std::function<void(const std::shared_ptr<Loop>&, std::unique_pt
 using LoopsByKind = std::array<Loops*, 3>;
 
 /// Accepts connections and spreads each kind over its loops, until those stop. Returns the port. Throws
-/// IoError.
+/// IoError. Of several addresses, the host need have only one as yet.
 std::uint16_t accept_on(const Address& address, const LoopsByKind& loops, OnAccept on_accept, Dscp dscp = {});
 
 /// An abstract socket, which no network carries and the kernel frees with its process. `dial` takes it too.

@@ -87,10 +87,18 @@ class HostedCluster(Cluster):
                        f"BAD_DISK_FAULTS={self.stall_file(node).parent}", *wrapper)
         super().start_node(node, *wrapper, config=config)
 
-    def add_host(self, node: int) -> None:
+    def listed(self, node: int) -> str:
+        """Its address in the configuration."""
+        return address_of(node)
+
+    def start_holder(self) -> int:
         holder = subprocess.Popen(["unshare", "--net", "sleep", "infinity"]).pid
-        self.holders.append(holder)
         wait_for("a namespace", lambda: not os.path.samefile(f"/proc/{holder}/ns/net", "/proc/self/ns/net"))
+        return holder
+
+    def add_host(self, node: int) -> None:
+        holder = self.start_holder()
+        self.holders.append(holder)
         configure(["ip", "-batch", "-"], f"link add name port{node} up master hub type veth "
                                          f"peer name eth0 netns {holder}\n")
         configure([*self.on_host(node), "ip", "-batch", "-"],
@@ -104,7 +112,7 @@ class HostedCluster(Cluster):
                                        "--listen", f"{HUB}:{ARCHIVE_PORT}"])
         with socket.socket() as probe:
             wait_for("the object service", lambda: probe.connect_ex((HUB, ARCHIVE_PORT)) == 0)
-        self.run("init", self.dir, "--hosts", ",".join(map(address_of, self.members)),
+        self.run("init", self.dir, "--hosts", ",".join(map(self.listed, self.members)),
                  "--folder", self.dir, "--capacity", node_capacity * len(self.members),
                  "--archive", "s3://cairn", "--archive-endpoint", f"http://{HUB}:{ARCHIVE_PORT}",
                  "--archive-region", "us-east-1", "--archive-tls", "off",

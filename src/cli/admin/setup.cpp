@@ -1,5 +1,7 @@
 #include "cli/admin/setup.hpp"
 
+#include <charconv>
+
 #include "archive/log.hpp"
 #include "base/file.hpp"
 #include "base/ids.hpp"
@@ -24,6 +26,26 @@ std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own) {
               {"--lease TIME", "How long a writer may be silent [10s]"},
               {"--replace-after TIME", "How long a node may be dead before it is replaced [30s]"}});
   return own;
+}
+
+Dscp dscp_of(const Arguments& arguments) {
+  if (!arguments.has("--dscp")) return {};
+  const std::string text = *arguments.text("--dscp");
+  const auto point = [](std::string_view digits) -> std::uint8_t {
+    std::uint8_t value = 0;
+    const auto [end, error] = std::from_chars(digits.begin(), digits.end(), value);
+    return end == digits.end() && value <= Dscp::highest ? value : 0;
+  };
+  if (const std::size_t comma = text.find(','); comma != std::string::npos) {
+    const Dscp dscp{point(text.substr(0, comma)), point(text.substr(comma + 1))};
+    if (dscp.express > 0 && dscp.control > 0 && dscp.express != dscp.control) return dscp;
+  }
+  fail(Errc::invalid, "--dscp takes two different numbers from 1 to {}, such as 4,5, not '{}'", Dscp::highest,
+       text);
+}
+
+Parameter dscp_parameter() {
+  return {"--dscp EXPRESS,CONTROL", "The code points of packets that should pass a checkpoint's [4,5]"};
 }
 
 ClusterConfig new_cluster(const Arguments& arguments) {

@@ -9,6 +9,9 @@ namespace cairn::cli {
 
 /// `own`, then the parameters that new_cluster reads besides --archive.
 std::vector<Parameter> with_setup_parameters(std::vector<Parameter> own);
+/// One more, for a cluster on several hosts.
+Parameter dscp_parameter();
+Dscp dscp_of(const Arguments& arguments);
 
 /// A configuration with a new secret and no nodes yet. It has an archive if --archive is given.
 ClusterConfig new_cluster(const Arguments& arguments);

@@ -35,6 +35,7 @@ Request request_of(const Arguments& arguments) {
                   .allocation = Allocation(hosts),
                   .wishes = {arguments.small_number("--buffer-hosts"), arguments.size("--capacity")},
                   .interface = arguments.text("--interface").value_or("")};
+  request.fresh.dscp = dscp_of(arguments);
   request.terms = {.holder = request.allocation.name(),
                    .accepts_loss = arguments.has("--accept-loss"),
                    .even_if_paused = arguments.has("--even-if-paused"),
@@ -131,7 +132,8 @@ Command job_command() {
                {"--capacity SIZE", "The whole buffer's bytes, parity included [half of what is free]"},
                {"--hosts LIST...", "Such as c1,c2 or c[1-8] [the scheduler's, or this one]"},
                {"--buffer-hosts N", "Run nodes on only so many of them [all]"},
-               {"--interface NAME", "The network to use, such as ib0 [that of each host's name]"},
+               {"--interface NAMES", "The networks to use, such as ib0,ib1 [each host's fastest cards]"},
+               dscp_parameter(),
                {"--accept-loss", "Go on even if the last job did not end cleanly"},
                {"--even-if-paused", "With --accept-loss, also replace a job that looks suspended"},
                {"--wait TIME", "For another job on the archive to end [0s]"},

@@ -30,7 +30,8 @@ bool is_this_host(const std::string& host) {
 NodeId node_of_this_host(const ClusterConfig& config) {
   std::optional<NodeId> match;
   for (NodeId node = 0; node < config.nodes.size(); ++node) {
-    if (config.nodes[node].retired || !is_this_host(config.nodes[node].address.host)) continue;
+    if (config.nodes[node].retired || std::ranges::none_of(config.nodes[node].address.hosts(), is_this_host))
+      continue;
     if (match) fail(Errc::invalid, "nodes {} and {} are both on this host; choose with --node", *match, node);
     match = node;
   }

@@ -17,6 +17,7 @@
 #include "cli/local/folder.hpp"
 #include "cli/local/ports.hpp"
 #include "client/launch/self.hpp"
+#include "net/paths.hpp"
 #include "net/rpc.hpp"
 
 namespace cairn::cli::job {
@@ -44,6 +45,35 @@ std::set<std::string> addresses_of(const std::string& name) {
     addresses.insert(text.data());
   }
   return addresses;
+}
+
+/// That of the host's name, which all can reach, and those of its fast cards.
+std::vector<std::string> usual_addresses(const std::vector<OwnAddress>& own) {
+  // Many hosts resolve their own name to a loopback address.
+  const std::set<std::string> by_name = addresses_of(client::own_host());
+  const OwnAddress named = std::ranges::min(
+      own, {}, [&](const OwnAddress& one) { return std::pair(one.loopback, !by_name.contains(one.host)); });
+  std::map<std::string, std::uint32_t> speeds;
+  std::uint32_t most = 0;
+  for (const OwnAddress& one : own) {
+    const auto speed = is_card(one.interface) ? megabits_of(one.interface) : std::nullopt;
+    if (speed) most = std::max(most, speeds[one.interface] = *speed);
+  }
+  const auto named_speed = megabits_of(named.interface);
+  if (!named_speed) return {named.host};
+  most = std::max(most, *named_speed);
+  speeds.erase(named.interface);
+  std::vector<std::string> hosts;
+  // Others tell a slow card only by its subnet.
+  bool misleads = false;
+  for (const OwnAddress& one : own) {
+    const auto card = speeds.extract(one.interface);
+    if (!card || !net::keeps_up(card.mapped(), most)) continue;
+    hosts.push_back(one.host);
+    misleads |= !net::keeps_up(*named_speed, most) && one.neighbours(named.host);
+  }
+  if (!misleads) hosts.insert(hosts.begin(), named.host);
+  return hosts;
 }
 
 /// Whether the job's process is gone, as its host says, or another has its port.
@@ -167,7 +197,8 @@ class Agent {
 
   void make_offer() {
     Offer& offer = state_.offer;
-    offer.address = {reachable_address(invitation_.interface), ports_.claim(2 * most_nodes_on_host)};
+    offer.address = reachable_address(invitation_.interface);
+    offer.address.port = ports_.claim(2 * most_nodes_on_host);
     scratch_.emplace(invitation_.folder.empty() ? temporary_folder() : fs::path(invitation_.folder));
     offer.folder = scratch_->path();
     offer.free_bytes = scratch_->free_bytes();
@@ -214,18 +245,16 @@ class Agent {
 
 }  // namespace
 
-std::string reachable_address(const std::string& interface) {
-  std::vector<OwnAddress> own = own_addresses();
-  if (!interface.empty())
-    std::erase_if(own, [&](const OwnAddress& one) { return one.interface != interface; });
-  if (own.empty()) fail(Errc::invalid, "this host has no address on an interface {}", quote(interface));
-  if (!interface.empty()) return own.front().host;
-  // Many hosts resolve their own name to a loopback address.
-  const std::set<std::string> named = addresses_of(client::own_host());
-  return std::ranges::min(
-             own, {},
-             [&](const OwnAddress& one) { return std::pair(one.loopback, !named.contains(one.host)); })
-      .host;
+Address reachable_address(const std::string& interfaces) {
+  const std::vector<OwnAddress> own = own_addresses();
+  std::vector<std::string> hosts;
+  for (const auto name : std::views::split(interfaces, ',')) {
+    const auto found = std::ranges::find(own, std::string(name.begin(), name.end()), &OwnAddress::interface);
+    if (found != own.end() && std::ranges::count(hosts, found->host) == 0) hosts.push_back(found->host);
+  }
+  if (interfaces.empty() && !own.empty()) hosts = usual_addresses(own);
+  if (hosts.empty()) fail(Errc::invalid, "this host has no address on an interface {}", quote(interfaces));
+  return {hosts.front(), 0, {hosts.begin() + 1, hosts.end()}};
 }
 
 void run_agent(const fs::path& shared, std::uint32_t launch) {

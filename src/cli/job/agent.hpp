@@ -10,8 +10,9 @@ namespace cairn::cli::job {
 /// Offers this host to the job whose files are in `shared`, and runs its nodes until the job ends or dies.
 void run_agent(const std::filesystem::path& shared, std::uint32_t launch);
 
-/// The numeric address at which other hosts reach this one. Throws Invalid if it has no such interface.
-std::string reachable_address(const std::string& interface);
+/// The numeric addresses at which other hosts reach this one, with no port. `interfaces` is a list with
+/// commas, or empty. Throws Invalid if it has none of those.
+Address reachable_address(const std::string& interfaces);
 
 /// The same for a job that was started on every host. It waits for the leader for `timeout`, and returns the
 /// job's exit code. Throws Unavailable if the job has ended with none, or has begun without this host. The

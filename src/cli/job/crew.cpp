@@ -23,7 +23,7 @@ const std::vector<std::string> step_options{
 Crew::Crew(const Allocation& allocation, std::filesystem::path shared, Invitation invitation)
     : allocation_(&allocation), shared_(std::move(shared)) {
   invitation.secret = random_token(32);
-  invitation.leader.host = reachable_address(invitation.interface);
+  invitation.leader = reachable_address(invitation.interface);
   listen(invitation);
   write_file_durably(shared_ / invitation_file, serial::encode(invitation));
 }

@@ -1,5 +1,7 @@
 #include "cli/job/layout.hpp"
 
+#include <set>
+
 #include "base/result.hpp"
 #include "base/units.hpp"
 #include "cli/local/folder.hpp"
@@ -16,6 +18,13 @@ std::uint64_t usual_share(const Offer& offer) {
 }
 
 std::size_t nodes_on_each(std::size_t hosts) { return (limits::min_nodes + hosts - 1) / hosts; }
+
+/// Without addresses that another host has too, as those of a link within each host.
+std::vector<std::string> own_cards(Address address,
+                                   const std::map<std::string, std::set<std::string>>& holders) {
+  std::erase_if(address.others, [&](const std::string& host) { return holders.at(host).size() > 1; });
+  return address.others;
+}
 
 }  // namespace
 
@@ -39,6 +48,10 @@ Layout lay_out(const std::vector<Offer>& offers, const Wishes& wishes, Protectio
     fail(Errc::invalid, "--parity {} needs nodes on {} hosts, and this job has them on {}", protection.parity,
          protection.fewest_nodes(), layout.hosts);
   }
+  std::map<std::string, std::set<std::string>> holders;
+  for (const Offer& offer : offers) {
+    for (const std::string& host : offer.address.hosts()) holders[host].insert(offer.address.host);
+  }
   const std::size_t each = nodes_on_each(layout.hosts);
   layout.node_memory_bytes = ClusterConfig().node_memory_bytes / each;
   for (std::size_t turn = 0; turn < layout.hosts; ++turn) {
@@ -58,7 +71,7 @@ Layout lay_out(const std::vector<Offer>& offers, const Wishes& wishes, Protectio
     for (std::size_t own = 0; own < each; ++own) {
       const NodeId node = layout.nodes_of_hosts[host].emplace_back(layout.nodes.size());
       const auto port = static_cast<std::uint16_t>(offer.address.port + 2 * own);
-      layout.nodes.push_back({.address = {offer.address.host, port},
+      layout.nodes.push_back({.address = {offer.address.host, port, own_cards(offer.address, holders)},
                               .folder = std::filesystem::path(offer.folder) / local::Folder::node_name(node),
                               .capacity_bytes = bytes / each,
                               .host = offer.name,

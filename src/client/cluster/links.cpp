@@ -23,7 +23,8 @@ std::shared_ptr<net::Channel> Links::channel(NodeId node, Lane lane) {
   if (lane == Lane::small && channels_.size() == 1) informant_ = node;
   const net::ChannelHooks hooks =
       hooks_for(node, {.on_broken = [this, node](const Status&) { suspect(node); },
-                       .traffic = lane == Lane::small ? net::Traffic::express : net::Traffic::bulk});
+                       .traffic = lane == Lane::small ? net::Traffic::express : net::Traffic::bulk,
+                       .independent = lane != Lane::small});
   link = lane == Lane::bulk_read ? network_.connect_for_bulk(address(node), hooks)
                                  : network_.connect(address(node), hooks);
   return link;
