@@ -33,7 +33,9 @@ include(cmake/dependencies.cmake)
 include(cmake/parts.cmake)
 
 # Each part uses only those above it.
-cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::isal tomlplusplus::tomlplusplus Threads::Threads)
+cairn_part(base fmt::fmt Boost::headers OpenSSL::Crypto PkgConfig::isal tomlplusplus::tomlplusplus Threads::Threads
+  ${ipsec_mb})
+target_compile_definitions(cairn_base PRIVATE $<$<BOOL:${ipsec_mb}>:CAIRN_IPSEC_MB>)
 cairn_part(format cairn_base PkgConfig::isal PkgConfig::zstd)
 # Stored frames decode only if each operation is rounded by itself, whatever flags a site adds.
 set(strict_arithmetic -fno-fast-math -ffp-contract=off -fno-math-errno)
@@ -41,8 +43,7 @@ target_compile_options(cairn_format PRIVATE ${strict_arithmetic})
 # Clang would turn the codecs' conditional moves into branches that go either way at random.
 target_compile_options(cairn_format PRIVATE
   "$<$<AND:$<CXX_COMPILER_ID:Clang>,$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>>:SHELL:-mllvm -x86-cmov-converter=false>")
-cairn_part(net cairn_base OpenSSL::SSL ${ipsec_mb})
-target_compile_definitions(cairn_net PRIVATE $<$<BOOL:${ipsec_mb}>:CAIRN_IPSEC_MB>)
+cairn_part(net cairn_base OpenSSL::SSL)
 cairn_part(archive cairn_base CURL::libcurl OpenSSL::SSL pugixml::pugixml)
 cairn_part(store cairn_format spdlog::spdlog)
 cairn_part(catalog cairn_net SQLite::SQLite3 PkgConfig::xxhash spdlog::spdlog)

@@ -12,17 +12,15 @@
 #include <semaphore>
 #include <thread>
 
+#include "base/aes_gcm.hpp"
 #include "base/clock.hpp"
 #include "base/crc32c.hpp"
 #include "base/file.hpp"
 #include "base/limits.hpp"
 #include "base/result.hpp"
-#include "net/aes_gcm.hpp"
 
 namespace cairn {
 namespace {
-
-using net::AesGcm;
 
 constexpr std::size_t content_bytes = 16 * KiB;
 constexpr std::size_t record_bytes = content_bytes + AesGcm::tag_bytes;

@@ -1,8 +1,8 @@
 #pragma once
 
-#include <openssl/types.h>
+#include <bit>
 
-#include "base/buffer.hpp"
+#include "base/aes_gcm.hpp"
 #include "base/ids.hpp"
 
 namespace cairn {
@@ -11,14 +11,21 @@ namespace cairn {
 /// of the 2^128 keys, however alike they are. So draw the key at random.
 class KeyedDigest {
  public:
-  explicit KeyedDigest(const Uint128& key);
+  explicit KeyedDigest(const Uint128& key)
+      : gmac_(AesGcm::fastest(std::as_bytes(std::span<const Uint128, 1>(&key, 1)))) {
+    gmac_->begin_tag({});
+  }
 
-  void add(ByteView bytes);
+  void add(ByteView bytes) { gmac_->add_to_tag(bytes); }
   /// Of what has been added since the last call.
-  Uint128 finish();
+  Uint128 finish() {
+    const auto digest = std::bit_cast<Uint128>(gmac_->end_tag());
+    gmac_->begin_tag({});
+    return digest;
+  }
 
  private:
-  std::shared_ptr<EVP_CIPHER_CTX> gmac_;
+  std::shared_ptr<AesGcm> gmac_;
 };
 
 }  // namespace cairn

@@ -3,8 +3,8 @@
 
 #include <string>
 
+#include "base/aes_gcm.hpp"
 #include "base/result.hpp"
-#include "net/aes_gcm.hpp"
 
 namespace cairn::net {
 

@@ -3,6 +3,8 @@
 
 #include <sys/mman.h>
 
+#include <random>
+
 #include "net/tuning.hpp"
 #include "unit/net/openssl_peer.hpp"
 #include "unit/net/support.hpp"
@@ -268,6 +270,29 @@ TEST(Ciphers, AgreeAtEverySizeAndStayInTheirBuffers) {
       ASSERT_TRUE(other.open(nonce, bytes_of("head"), sealed, opened.data())) << size;
       ASSERT_TRUE(other.open(nonce, bytes_of("head"), sealed, sealed.data())) << size;
       ASSERT_TRUE(std::ranges::equal(opened, text) && std::ranges::equal(sealed.first(size), text)) << size;
+    }
+  }
+}
+
+// Digests of files are stored, and compared on other processors.
+TEST(Ciphers, GiveOneTagHoweverTheBytesAreCut) {
+  const Buffer key = random_bytes(AesGcm::key_bytes, 8), data = random_bytes(3 * MiB);
+  const std::array ciphers{AesGcm::fastest(key.span().first<AesGcm::key_bytes>()),
+                           AesGcm::portable(key.span().first<AesGcm::key_bytes>())};
+  static const ByteSpan memory = guarded(data.size());
+  std::copy_n(data.data(), data.size(), memory.last(data.size()).data());
+  std::mt19937 random(1);
+  for (std::size_t round = 0; round < 3000; ++round) {
+    const ByteView text = memory.last(round % 200 == 199 ? random() % data.size() : round);
+    AesGcm::Tag whole;
+    ciphers[1]->seal({}, text, {}, whole.data());
+    for (const auto& cipher : ciphers) {
+      cipher->begin_tag({});
+      for (std::size_t at = 0, size = 0; at < text.size(); at += size) {
+        size = std::min<std::size_t>(text.size() - at, random() % (std::size_t{2} << random() % 22));
+        cipher->add_to_tag(text.subspan(at, size));
+      }
+      ASSERT_EQ(cipher->end_tag(), whole) << round;
     }
   }
 }

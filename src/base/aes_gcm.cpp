@@ -1,6 +1,6 @@
 // OpenSSL 3.0 does not use the vector AES instructions, and libipsec-mb exists only for x86. See
 // journal/tls-speed.md.
-#include "net/aes_gcm.hpp"
+#include "base/aes_gcm.hpp"
 
 #include <openssl/evp.h>
 
@@ -15,10 +15,8 @@
 #include "base/limits.hpp"
 #include "base/openssl_use.hpp"
 
-namespace cairn::net {
+namespace cairn {
 namespace {
-
-using Tag = std::array<unsigned char, AesGcm::tag_bytes>;
 
 const unsigned char* raw(const std::byte* bytes) { return reinterpret_cast<const unsigned char*>(bytes); }
 unsigned char* raw(std::byte* bytes) { return reinterpret_cast<unsigned char*>(bytes); }
@@ -41,11 +39,31 @@ class OpenSslGcm final : public AesGcm {
   bool open(const Nonce& nonce, ByteView header, ByteView sealed, std::byte* out) override {
     const OpenSslUse use;
     Tag tag;
-    std::copy_n(raw(sealed.last(tag_bytes).data()), tag_bytes, tag.begin());
+    std::copy_n(sealed.last(tag_bytes).data(), tag_bytes, tag.begin());
     begin(nonce, header, false);
     update(sealed.first(sealed.size() - tag_bytes), out);
     check(EVP_CIPHER_CTX_ctrl(state_.get(), EVP_CTRL_AEAD_SET_TAG, tag_bytes, tag.data()));
     return finish() == 1;
+  }
+
+  void begin_tag(const Nonce& nonce) override {
+    const OpenSslUse use;
+    begin(nonce, {}, true);
+  }
+
+  void add_to_tag(ByteView bytes) override {
+    for (std::size_t at = 0; at < bytes.size(); at += MiB) {
+      const OpenSslUse use;
+      update(bytes.subspan(at, std::min(bytes.size() - at, MiB)), nullptr);
+    }
+  }
+
+  Tag end_tag() override {
+    const OpenSslUse use;
+    Tag tag{};
+    check(finish());
+    check(EVP_CIPHER_CTX_ctrl(state_.get(), EVP_CTRL_AEAD_GET_TAG, tag_bytes, tag.data()));
+    return tag;
   }
 
  private:
@@ -66,7 +84,7 @@ class OpenSslGcm final : public AesGcm {
   int finish() {
     Tag nothing;
     int made = 0;
-    return EVP_CipherFinal_ex(state_.get(), nothing.data(), &made);
+    return EVP_CipherFinal_ex(state_.get(), raw(nothing.data()), &made);
   }
 
   const std::unique_ptr<EVP_CIPHER_CTX, OpenSslFree<EVP_CIPHER_CTX_free>> state_;
@@ -128,13 +146,28 @@ class IpsecGcm final : public AesGcm {
     in_steps({out, sealed.size() - tag_bytes}, [&](std::size_t at, std::size_t size) {
       IMB_AES128_GCM_DEC_UPDATE(functions_, &key_, &state, raw(out + at), raw(&sealed[at]), size);
     });
-    IMB_AES128_GCM_DEC_FINALIZE(functions_, &key_, &state, tag.data(), tag_bytes);
+    IMB_AES128_GCM_DEC_FINALIZE(functions_, &key_, &state, raw(tag.data()), tag_bytes);
     return CRYPTO_memcmp(tag.data(), sealed.last(tag_bytes).data(), tag_bytes) == 0;
+  }
+
+  void begin_tag(const Nonce& nonce) override {
+    IMB_AES128_GMAC_INIT(functions_, &key_, &tagging_, raw(nonce.data()), nonce.size());
+  }
+
+  void add_to_tag(ByteView bytes) override {
+    if (!bytes.empty()) IMB_AES128_GMAC_UPDATE(functions_, &key_, &tagging_, raw(bytes.data()), bytes.size());
+  }
+
+  Tag end_tag() override {
+    Tag tag{};
+    IMB_AES128_GMAC_FINALIZE(functions_, &key_, &tagging_, raw(tag.data()), tag_bytes);
+    return tag;
   }
 
  private:
   alignas(64) gcm_key_data key_;
   const IMB_MGR* functions_;
+  gcm_context_data tagging_{};
 };
 #endif
 
@@ -153,4 +186,4 @@ std::unique_ptr<AesGcm> AesGcm::portable(Key key) {
   return std::make_unique<OpenSslGcm>(key);
 }
 
-}  // namespace cairn::net
+}  // namespace cairn
