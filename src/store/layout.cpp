@@ -105,7 +105,7 @@ StoredRecords::StoredRecords(std::vector<Buffer> records, const FileName& file, 
   const auto add_edge = [&](ByteView bytes) {
     const ByteSpan page(next_edge, page_bytes);
     next_edge += page_bytes;
-    std::fill(std::copy_n(bytes.data(), bytes.size(), page.data()), next_edge, std::byte{0});
+    std::ranges::fill(std::ranges::copy(bytes, page.begin()).out, page.end(), std::byte{0});
     pieces.emplace_back(page);
     return page;
   };

@@ -5,8 +5,6 @@ namespace {
 
 /// How far into the queue a batch looks for its transaction's puts.
 constexpr std::size_t batch_search = 512;
-/// A smaller one is of a small version, for which each step's time counts.
-constexpr std::uint64_t large_shard_bytes = 128 * KiB;
 /// A put that a full file system has refused this often gives up, whatever the free space is said to be.
 constexpr unsigned most_refusals = 32;
 
@@ -66,7 +64,7 @@ void Writer::abandon_all(const Status& outcome) {
 bool Writer::start_write(Line& line) {
   const std::shared_ptr<Put> head = line.front();
   Holdings& holdings = state_.holdings;
-  if ((writes_ > 0 && head->bytes() > allowed_bytes()) || awaits_more(line)) return false;
+  if (writes_ > 0 && (head->bytes() > allowed_bytes() || awaits_more(line))) return false;
   File* file = choose_file(*head);
 
   const std::uint64_t needed = growth(file, head->bytes(), 1);
@@ -106,14 +104,12 @@ std::uint64_t Writer::allowed_bytes() const {
 bool Writer::is_writing(const File& file) const { return file.busy && lanes_.at(&file)->writing; }
 
 /// Each write costs wake-ups and a sync, whatever its length. So beside one that is under way, only a full
-/// one starts. Large shards wait for a sync too, as their own could not begin before its end.
+/// one starts.
 bool Writer::awaits_more(const Line& line) const {
   const Put& head = *line.front();
   std::uint64_t bytes = head.bytes();  // Of one more.
   return std::ranges::any_of(state_.holdings.open_files(head.txn(), head.staged()),
-                             [&](const File* file) {
-                               return head.bytes() < large_shard_bytes ? is_writing(*file) : file->busy;
-                             }) &&
+                             [&](const File* file) { return is_writing(*file); }) &&
          std::ranges::all_of(
              line, [&](const auto& put) { return (bytes += put->bytes()) <= state_.throttle.write_bytes(); });
 }
