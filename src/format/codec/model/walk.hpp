@@ -315,6 +315,42 @@ class Walk {
     return escape <= behind ? *copied(escape, row + x) : settled(computed<T>(escape, row + x, &results_[x]));
   }
 
+  /// For eight cells. Returns about the bits that each saves.
+  CAIRN_KERNEL Vector<U> choose_escapes(const U* at, std::size_t x, Vector<U> misses) {
+    constexpr U nearly_exact = sizeof(T) == 8 ? 1 << 12 : 1 << 2;
+    constexpr U widest = U{1} << (formula_miss_bits<T> - 1);
+    const auto values = get<Vector<U>>(at);
+    Vector<U> guesses[escapes];
+    // In most places no guess is near. Only about zero do the bits of near floats differ much.
+    Vector<U> nearest = values << 1 >> 1;
+#pragma GCC unroll 8
+    for (unsigned escape = left; escape < escapes; ++escape) {
+      guesses[escape] = escape <= behind ? get<Vector<U>>(copied(escape, at))
+                                         : (Vector<U>)computed<Vector<T>>(escape, at, &results_[x]);
+      nearest = least_of(nearest, values - guesses[escape] + widest);
+    }
+    Vector<U> choices{};
+    Vector<U> least{};
+    if (top_bits<U>((Vector<U>)(nearest < 2 * widest)) != 0) {
+      Vector<U> bar = Vector<U>{} + widest;
+#pragma GCC unroll 8
+      for (unsigned turn = 0; turn < by_formula; ++turn) {
+        const unsigned escape = turn == 0 ? by_formula : turn;
+        const Vector<U> miss = miss_of<U>(
+            values, escape <= behind ? guesses[escape] : settled_lanes((Vector<T>)guesses[escape]));
+        choices = miss < bar ? Vector<U>{} + escape : choices;
+        least = miss < bar ? miss : least;
+        bar = least_of(least_of(bar, miss >> 1), Vector<U>{} + nearly_exact);
+      }
+      choices = least <= misses >> 4 ? choices : Vector<U>{};
+    }
+    put(&choices_[x], choices);
+    put(&escape_misses_[x], least);
+    const auto counts =
+        (choices != 0) & (Vector<U>{0, 1, 2, 3, 4, 5, 6, 7} < static_cast<U>(cube_.columns - x));
+    return (bit_lengths<U>(misses) - bit_lengths<U>(least) + 1) & (Vector<U>)counts;
+  }
+
   /// Also notes each cell's prediction, its escape if one is much nearer, and its miss.
   CAIRN_KERNEL unsigned choose_kind(const Row& row) {
     const std::size_t columns = cube_.columns;
@@ -323,36 +359,17 @@ class Walk {
       if (*row.values == *source && std::equal(row.values, row.values + columns, source)) return kind;
     }
     sum_earlier_rows(row);
-    constexpr U nearly_exact = sizeof(T) == 8 ? 1 << 12 : 1 << 2;
     Vector<U> saved{};
     for (std::size_t x = 0; x < columns; x += lanes) {
       const U* const at = row.values + x;
-      const auto values = get<Vector<U>>(at);
-      Vector<U> choices{};
-      Vector<U> least{};
-      Vector<U> bar = Vector<U>{} + (U{1} << (formula_miss_bits<T> - 1));
-#pragma GCC unroll 8
-      for (unsigned turn = 0; turn < by_formula; ++turn) {
-        const unsigned escape = turn == 0 ? by_formula : turn;
-        const Vector<U> miss = miss_of<U>(
-            values, escape <= behind ? get<Vector<U>>(copied(escape, at))
-                                     : settled_lanes(computed<Vector<T>>(escape, at, &results_[x])));
-        choices = miss < bar ? Vector<U>{} + escape : choices;
-        least = miss < bar ? miss : least;
-        bar = least_of(least_of(bar, miss >> 1), Vector<U>{} + nearly_exact);
-      }
       const Vector<double> sums = get<Vector<double>>(&sums_[x]) +
                                   of_kernels(row, x, &Kernel::second_left) * eight(at - 2) +
                                   of_kernels(row, x, &Kernel::left) * eight(at - 1);
       const Vector<U> predicted = settled_lanes(__builtin_convertvector(sums, Vector<T>));
-      const Vector<U> misses = zigzag<U>(values - predicted);
-      choices = least <= misses >> 4 ? choices : Vector<U>{};
+      const Vector<U> misses = zigzag<U>(get<Vector<U>>(at) - predicted);
       put(&predictions_[x], predicted);
-      put(&choices_[x], choices);
       put(&misses_[x], misses);
-      put(&escape_misses_[x], least);
-      const auto counts = (choices != 0) & (Vector<U>{0, 1, 2, 3, 4, 5, 6, 7} < static_cast<U>(columns - x));
-      saved += (bit_lengths<U>(misses) - bit_lengths<U>(least) + 1) & (Vector<U>)counts;
+      saved += choose_escapes(at, x, misses);
     }
     // A mixed row takes twice the symbols, and twice the time.
     return add_lanes(saved) > columns / 2 ? mixed : plain;
