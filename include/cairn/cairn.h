@@ -604,6 +604,7 @@ typedef struct cairn_cluster_status {
   uint64_t versions_awaiting_repair;
   const char* survives;     ///< The loss of any one "node", "host" or "rack". Empty if that is not assured.
   cairn_name_list changes;  ///< Nodes that are being retired or replaced, and what each waits for.
+  uint32_t parity;          ///< Of new versions. 0 with no coordinator.
 } cairn_cluster_status;
 CAIRN_API cairn_code cairn_status(const cairn_store* store, const cairn_cluster_status** status);
 

@@ -187,6 +187,7 @@ def test_status_and_advice(store: cairn.Store, run: cairn.Run) -> None:
     assert [node.node for node in status.nodes if node.reachable] == [0, 1, 2, 3]
     shown = json.loads(subprocess.check_output(["cairn", "status", "--json"]))
     assert (status.survives, status.changes) == (shown["survives"], shown["changes"])
+    assert status.parity == shown["parity"] == 2
     assert all(getattr(status.nodes[0], name) == shown["nodes"][0][name]
                for name in ("host", "rack", "leaving", "lost_disks"))
     assert run.advise(1).fits and not run.advise(1 << 60).fits

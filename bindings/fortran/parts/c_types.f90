@@ -170,6 +170,7 @@ module cairn_c_types
     integer(c_int64_t) :: open_versions, unpersisted_versions, drain_backlog_bytes, versions_awaiting_repair
     type(c_ptr) :: survives
     type(c_list) :: changes
+    integer(c_int32_t) :: parity
   end type
 
   type, bind(c) :: c_recover_report

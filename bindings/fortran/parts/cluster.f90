@@ -27,6 +27,7 @@ module cairn_cluster
     integer(int64) :: drain_backlog_bytes = 0, versions_awaiting_repair = 0
     character(:), allocatable :: survives  !< The loss of any one 'node', 'host' or 'rack', if that is known.
     type(cairn_text), allocatable :: changes(:)  !< Nodes that are being retired or replaced.
+    integer :: parity = 0  !< Of new versions. 0 with no coordinator.
   end type
 
   type, public :: cairn_recover_report
@@ -122,6 +123,7 @@ contains
       status%versions_awaiting_repair = theirs%versions_awaiting_repair
       status%survives = text_at(theirs%survives)
       call read_texts(theirs%changes, status%changes)
+      status%parity = theirs%parity
       call c_free(result)
     end if
     call finish(code, stat, errmsg)

@@ -163,6 +163,8 @@ class ClusterStatus:
     """The loss of any one "node", "host" or "rack". Empty if that is not assured."""
     changes: list[str]
     """Nodes that are being retired or replaced, and what each waits for."""
+    parity: int
+    """Of new versions. 0 with no coordinator."""
 
 
 def _activity(fields: dict[str, Any]) -> Activity:

@@ -124,7 +124,8 @@ py::object to_python(const ClusterStatus& status) {
                  {"versions_awaiting_repair", status.versions_awaiting_repair},
                  {"activity", status.activity},
                  {"survives", status.survives},
-                 {"changes", status.changes}});
+                 {"changes", status.changes},
+                 {"parity", status.parity}});
 }
 
 }  // namespace cairn::python

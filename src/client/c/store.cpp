@@ -65,7 +65,8 @@ cairn_code cairn_status(const cairn_store* store, const cairn_cluster_status** s
                                   .drain_backlog_bytes = cluster.drain_backlog_bytes,
                                   .versions_awaiting_repair = cluster.versions_awaiting_repair,
                                   .survives = cluster.survives.c_str(),
-                                  .changes = arena.view(cluster.changes)};
+                                  .changes = arena.view(cluster.changes),
+                                  .parity = cluster.parity};
     });
   });
 }

@@ -151,7 +151,7 @@ _Static_assert(AT(node, 0, 4) && AT(reachable, 4, 1) && AT(serving, 5, 1) && AT(
 _Static_assert(AT(healthy, 0, 1) && AT(coordinator, 8, 8) && AT(node_count, 16, 8) && AT(nodes, 24, 8) &&
                    AT(problems, 32, 16) && AT(open_versions, 48, 8) && AT(unpersisted_versions, 56, 8) &&
                    AT(drain_backlog_bytes, 64, 8) && AT(versions_awaiting_repair, 72, 8) &&
-                   AT(survives, 80, 8) && AT(changes, 88, 16),
+                   AT(survives, 80, 8) && AT(changes, 88, 16) && AT(parity, 104, 4),
                "");
 #undef T
 #define T cairn_recover_report

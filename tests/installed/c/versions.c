@@ -189,7 +189,7 @@ static void cluster(void) {
   const cairn_cluster_status* status;
   OK(cairn_status(store, &status));
   CHECK(status->node_count == 4 && status->nodes[3]->node == 3 && strchr(status->nodes[3]->address, ':'));
-  CHECK(same(status->survives, "node") && status->changes.count == 0);
+  CHECK(same(status->survives, "node") && status->changes.count == 0 && status->parity == 2);
   const cairn_node_status* node = status->nodes[3];
   CHECK(*node->host != '\0' && same(node->rack, "") && !node->leaving && node->lost_disks.count == 0);
   CHECK(!node->needs_recovery);

@@ -243,6 +243,7 @@ contains
     call check(size(status%nodes) == 4 .and. status%nodes(4)%node == 3, 'the nodes')
     call check(index(status%nodes(4)%address, ':') > 0 .and. any(status%nodes%capacity_bytes > 0), 'a node')
     call check(status%survives == 'node' .and. size(status%changes) == 0, 'what it survives')
+    call check(status%parity == 2, 'its parity')
     associate (node => status%nodes(4))
       call check(len(node%host) > 0 .and. len(node%rack) == 0, 'where a node is')
       call check(.not. node%leaving .and. size(node%lost_disks) == 0, 'a sound node')
