@@ -91,3 +91,17 @@ def test_a_version_fits_though_a_node_pauses(start: Start) -> None:
         succeed(commit(job, 1))
         resumed.result()
     assert digests(cluster, "r", 1) == parts
+
+
+def test_a_version_with_three_parity_shards_fits_though_two_nodes_pause(start: Start) -> None:
+    """Stripes that went around both would fill the other ten."""
+    cluster = start("--nodes", 12, "--capacity", "576MiB", "--parity", 3)
+    cluster.wait_healthy()
+    tenth = int(cluster.json("advise", "r", 1)["free_bytes"] * 0.09)
+    with drain_held(cluster), job_of(cluster, "r", 1) as job:
+        parts = begin_and_put(job, 1, 100)
+        with cluster.paused(*without_seats(cluster, 12)[:2]):
+            parts.update(*succeed(job.step("put", version=1, sizes={str(n): tenth for n in range(9)})))
+        parts.update(*succeed(job.step("put", version=1, sizes={"last": tenth})))
+        succeed(commit(job, 1))
+    assert digests(cluster, "r", 1) == parts

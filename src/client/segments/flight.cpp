@@ -87,7 +87,13 @@ Flight::Need Flight::need_of(const Map& map, std::uint32_t shard, Instant now) c
 bool Flight::may_detour(const Map& map, std::uint32_t shard) const {
   const NodeId own = places_[shard].node;
   const bool room_is_needed = map.tight || (map.slow(own) && !map.spared(own));
-  return !settled_ && (!room_is_needed || is_broken(map, places_[shard]));
+  // The room of a node that is away stays the stripe's, and repair adds the shard.
+  const auto is_away = [&](const Place& place) {
+    return place.step != Step::synced && !place.awaits_drain && is_broken(map, place) &&
+           map.write_weight(place.node, true) == commit::Weight::away;
+  };
+  const bool stays_out = map.tight && std::ranges::find_if(places_, is_away) == places_.begin() + shard;
+  return !settled_ && !stays_out && (!room_is_needed || is_broken(map, places_[shard]));
 }
 
 std::vector<std::size_t> Flight::spares_for(const Map& map, std::uint32_t shard) const {

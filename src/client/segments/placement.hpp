@@ -43,10 +43,14 @@ class Placer {
   format::Placement draw(const commit::ClusterMap& map, const commit::StripeChoice& choice,
                          std::uint32_t length, std::uint64_t random) const;
   void consider_another_group(const commit::ClusterMap& map, std::uint64_t random);
+  /// Moves to the group whose nodes have had the least from this writer, of those that are not clearly
+  /// fuller.
+  void even_out_own_bytes(const commit::ClusterMap& map);
 
   const Suspected suspected_;
   std::uint64_t spread_;  ///< Modulo the number of groups, the group in use.
   const std::uint32_t writers_;
+  std::map<NodeId, std::uint64_t> placed_;  ///< In bytes. Only one of a few writers counts them.
 };
 
 }  // namespace cairn::client

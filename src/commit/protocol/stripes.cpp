@@ -54,9 +54,10 @@ StripeChoice::StripeChoice(const ClusterMap& map, const Group& group, const Weig
     if (group[slot].empty() || is_second_slot(map, group, group[slot])) continue;
     const Weight weight = weigh(group[slot].front());
     const std::uint32_t domain = map.domains.of(group[slot].front());
-    if (weight == Weight::none || (weight == Weight::away && away.size() == Protection::left_out)) continue;
+    if (weight == Weight::none) continue;
     all[domain].push_back(slot);
-    if (weight != Weight::spare) (weight == Weight::away ? away : domains_)[domain].push_back(slot);
+    if (weight == Weight::full) domains_[domain].push_back(slot);
+    if (weight == Weight::away && away.size() < Protection::left_out) away[domain].push_back(slot);
   }
   if (domains_.size() < protection.narrowest()) return;
   const std::vector<std::uint32_t> sizes = sizes_of(all);
@@ -64,7 +65,7 @@ StripeChoice::StripeChoice(const ClusterMap& map, const Group& group, const Weig
   // Where each domain has several slots, each shard has a spare already.
   if (std::ranges::min(sizes) == 1)
     wanted = std::min<std::uint32_t>(wanted, sizes.size() - spares_among(sizes.size(), protection, tight));
-  if (domains_.size() < wanted) domains_.merge(away);
+  if (tight || domains_.size() < wanted) domains_.merge(away);
   width_ = std::min(wanted, widest_over(sizes_of(domains_), protection));
 }
 

@@ -163,8 +163,29 @@ TEST(Placement, AWriterLeavesAGroupWhoseNodesAreDown) {
   for (const NodeId node : nodes.holders(0)) EXPECT_FALSE(first.contains(node));
 }
 
-TEST(Placement, AWriterChangesGroupsOnlyForAClearlyEmptierOne) {
-  Nodes nodes(64);
+TEST(Placement, AFewWritersFillTheNodesEvenlyBeforeAnyReport) {
+  for (std::uint64_t seed = 0; seed < 16; ++seed) {
+    const auto count = static_cast<std::uint32_t>(17 + mix(seed) % 48);
+    const auto writers = static_cast<std::uint32_t>(1 + seed % 16);
+    Nodes nodes(count);
+    nodes.map.tight = true;
+    std::vector<double> held(count);
+    for (std::uint32_t rank = 0; rank < writers; ++rank) {
+      Placer placer = nodes.placer_of(seed + rank, writers);
+      for (std::uint32_t segment = 0; segment < 8 * count; ++segment) {
+        const format::SegmentId id{{.rank = rank, .number = segment}};
+        const format::SegmentRef placed{id, MiB, placer.place(nodes.map, id, MiB).value()};
+        for (std::uint32_t shard = 0; shard < widest_stripe; ++shard)
+          ++held[nodes.map.holders(placed, shard).front()];
+      }
+    }
+    // Nodes take a 24th more than writers are granted.
+    EXPECT_LE(std::ranges::max(held), writers * 8 * widest_stripe * 25.0 / 24) << seed;
+  }
+}
+
+TEST(Placement, OneOfManyWritersChangesGroupsOnlyForAClearlyEmptierOne) {
+  Nodes nodes(65);
   const std::set<NodeId> first = nodes.group(0);
   const auto group_when_fuller_by = [&](std::uint8_t percent) {
     for (const NodeId node : first) nodes.map.nodes[node].fill = percent;
