@@ -4,7 +4,8 @@
 //   exec_bench allreduce PREFIX                                           prints the microseconds of a small
 //   one
 //
-// Only `native` calls Cairn. There are $STEPS checkpoints. With $SYNC, files are synced before their close.
+// Only `native` calls Cairn. There are $STEPS checkpoints, of boxes of $SIDE cubed.
+// With $SYNC, files are synced before their close.
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -15,7 +16,13 @@
 
 namespace {
 
-constexpr int side = 128, variables = 4, cells = side * side * side, ranks = 4;
+int setting(const char* name, int otherwise) {
+  const char* given = std::getenv(name);
+  return given == nullptr ? otherwise : std::stoi(given);
+}
+
+constexpr int variables = 4, ranks = 4;
+const int side = setting("SIDE", 128), cells = side * side * side;
 
 /// Smooth, with noise in its last digits.
 std::vector<double> make_fields(int rank) {
@@ -32,7 +39,7 @@ void put_blocks(const cairn::Run& run, int step, int rank, const std::vector<dou
   auto transaction = run.begin_next(cairn::mpi::participant(MPI_COMM_WORLD), {.step = step});
   for (int v = 0; v < variables; ++v) {
     transaction.put(std::to_string(rank * variables + v), &fields[v * cells], sizeof(double) * cells,
-                    {cairn::type_of<double>(), {side, side, side}});
+                    {cairn::type_of<double>(), std::vector<std::uint64_t>(3, side)});
   }
   transaction.commit();
 }
@@ -41,7 +48,8 @@ void write_stream(const std::string& name, const std::vector<double>& fields) {
   constexpr std::size_t call_cells = 4096;
   std::ofstream out(name);
   for (std::size_t i = 0; i < fields.size(); i += call_cells)
-    out.write(reinterpret_cast<const char*>(&fields[i]), sizeof(double) * call_cells);
+    out.write(reinterpret_cast<const char*>(&fields[i]),
+              sizeof(double) * std::min(call_cells, fields.size() - i));
   out.flush();
   if (const int file = std::getenv("SYNC") != nullptr ? ::open(name.c_str(), O_RDONLY) : -1; file >= 0) {
     ::fsync(file);
@@ -49,7 +57,7 @@ void write_stream(const std::string& name, const std::vector<double>& fields) {
   }
 }
 
-/// Each rank's share is one run of the file, or with `strided` a box of one array, in rows of 1 KiB.
+/// Each rank's share is one run of the file, or with `strided` a box of one array, in rows of `side` cells.
 void write_shared(const std::string& name, int rank, bool strided, const std::vector<double>& fields) {
   const int whole[] = {side, 2 * side, 2 * side}, part[] = {side, side, side};
   const int corner[] = {0, rank / 2 * side, rank % 2 * side};
@@ -83,9 +91,7 @@ void time_checkpoints(const std::string& mode, const std::string& prefix, int ra
   const std::vector<double> fields = make_fields(rank);
   std::optional<cairn::Run> run;
   if (mode == "native") run = cairn::Store::connect().run(prefix);
-  const char* given = std::getenv("STEPS");
-  const int steps = given == nullptr ? 4 : std::stoi(given);
-  for (int step = 1; step <= steps; ++step) {
+  for (int step = 1, steps = setting("STEPS", 4); step <= steps; ++step) {
     const std::string name = prefix + std::to_string(step);
     ::usleep(300'000);  // For the drain.
     MPI_Barrier(MPI_COMM_WORLD);
@@ -95,7 +101,7 @@ void time_checkpoints(const std::string& mode, const std::string& prefix, int ra
     if (mode == "blocks" || mode == "view") write_shared(name, rank, mode == "view", fields);
     MPI_Barrier(MPI_COMM_WORLD);
     // The first also pays for connections and memory, and under cairn exec for a copy on disk.
-    if (rank == 0) std::printf("%.3f%s\n", MPI_Wtime() - start, step == 1 ? " first" : "");
+    if (rank == 0) std::printf("%.4f%s\n", MPI_Wtime() - start, step == 1 ? " first" : "");
   }
 }
 

@@ -1,4 +1,4 @@
-// The cases of languages.py in C.
+// The cases of compare.py in C.
 #include <cairn/cairn.h>
 
 #include <stdio.h>
@@ -6,12 +6,9 @@
 #include <string.h>
 #include <time.h>
 
-enum { total = 1 << 26, bulk_blocks = 8, bulk_values = total / bulk_blocks };
-enum { small_blocks = 200000, small_values = 32 };
-enum { boxes = 1024, side = 32, held = side + 2, held_values = held * held * held };
-
-static double data[total], back[total];
-static char keys[small_blocks][16];
+static int64_t blocks, nz, ny, nx, values;
+static double *data, *back;
+static char (*keys)[32];
 static cairn_run* run;
 static cairn_transaction* transaction;
 static cairn_version* version;
@@ -44,124 +41,119 @@ static void finish(const char* name) {
   if (name) printf("%s %f\n", name, (now.tv_sec - started.tv_sec) + (now.tv_nsec - started.tv_nsec) / 1e9);
 }
 
+static void* memory(int64_t count, size_t each) {
+  void* taken = malloc(count * each);
+  if (!taken) exit(1);
+  return taken;
+}
+
 /// Clears what it has checked.
-static void check(size_t from, size_t count) {
-  for (size_t i = from; i < from + count; ++i) {
+static void check(int64_t from, int64_t count) {
+  for (int64_t i = from; i < from + count; ++i) {
     if (data[i] != back[i]) ok(cairn_fail(CAIRN_CORRUPT, "wrong values"));
     back[i] = 0;
   }
 }
 
-static size_t row(size_t box, size_t z, size_t y) { return box * held_values + (z * held + y) * held + 1; }
+static int64_t row(int64_t i, int64_t z, int64_t y) { return i * values + (z * ny + y) * nx + 1; }
 
 static void check_interiors(void) {
-  for (size_t i = 0; i < boxes; ++i)
-    for (size_t z = 1; z <= side; ++z)
-      for (size_t y = 1; y <= side; ++y) check(row(i, z, y), side);
+  for (int64_t i = 0; i < blocks; ++i)
+    for (int64_t z = 1; z < nz - 1; ++z)
+      for (int64_t y = 1; y < ny - 1; ++y) check(row(i, z, y), nx - 2);
 }
 
-static void put_each(const char* name, uint64_t id, size_t count, size_t values, const cairn_layout* layout) {
-  start_writing(id);
-  for (size_t i = 0; i < count; ++i)
-    ok(cairn_put(transaction, keys[i], &data[i * values], values * 8, layout));
-  finish(name);
+static void dense(void) {
+  const cairn_layout layout = {CAIRN_F64, 3, {nz, ny, nx}};
+  start_writing(2);
+  for (int64_t i = 0; i < blocks; ++i)
+    ok(cairn_put(transaction, keys[i], &data[i * values], values * 8, &layout));
+  finish("put");
+
+  start_reading(2);
+  cairn_read_request* requests = memory(blocks, sizeof *requests);
+  for (int64_t i = 0; i < blocks; ++i)
+    requests[i] = (cairn_read_request){keys[i], 0, &back[i * values], values * 8};
+  ok(cairn_get_many_as(version, CAIRN_F64, requests, blocks));
+  free(requests);
+  finish("get_many");
+  check(0, blocks * values);
+
+  start_reading(2);
+  for (int64_t i = 0; i < blocks; ++i) ok(cairn_get(version, keys[i], 0, &back[i * values], values * 8));
+  finish("get");
+  check(0, blocks * values);
 }
 
-static void get_each(const char* name, uint64_t id, size_t count, size_t values) {
-  start_reading(id);
-  for (size_t i = 0; i < count; ++i) ok(cairn_get(version, keys[i], 0, &back[i * values], values * 8));
-  finish(name);
-  check(0, count * values);
-}
-
-static void blocks(void) {
-  put_each("bulk_write", 2, bulk_blocks, bulk_values, &(cairn_layout){CAIRN_F64, 3, {128, 256, 256}});
-  get_each("bulk_read", 2, bulk_blocks, bulk_values);
-  put_each("small_write", 3, small_blocks, small_values, &(cairn_layout){CAIRN_F64, 1, {small_values}});
-
-  static cairn_read_request requests[small_blocks];
-  start_reading(3);
-  for (size_t i = 0; i < small_blocks; ++i)
-    requests[i] = (cairn_read_request){keys[i], 0, &back[i * small_values], small_values * 8};
-  ok(cairn_get_many_as(version, CAIRN_F64, requests, small_blocks));
-  finish("small_read_many");
-  check(0, small_blocks * small_values);
-
-  cairn_queue* queue = NULL;
-  start_reading(3);
-  ok(cairn_open_queue(version, &queue));
-  for (size_t n = 0; n < small_blocks; ++n) {
-    const size_t i = n * 7919 % small_blocks;
-    ok(cairn_queue_get(queue, keys[i], 0, &back[i * small_values], small_values * 8));
-  }
-  ok(cairn_queue_wait(queue));
-  cairn_close_queue(queue);
-  finish("small_read_queued");
-  check(0, small_blocks * small_values);
-  get_each("small_read_each", 3, small_blocks, small_values);
-}
-
-static const int64_t shape[] = {side, side, side}, strides[] = {held * held * 8, held * 8, 8};
-
-static void sections(void) {
-  start_writing(4);
-  for (size_t i = 0; i < boxes; ++i) {
+static void sections(const int64_t* shape, const int64_t* strides) {
+  start_writing(3);
+  for (int64_t i = 0; i < blocks; ++i) {
     const cairn_section inside = {&data[row(i, 1, 1)], CAIRN_F64, 3, shape, strides};
     ok(cairn_put_section(transaction, keys[i], &inside, false));
   }
-  finish("section_write");
+  finish("put_section");
 
-  static cairn_section_request requests[boxes];
-  start_reading(4);
-  for (size_t i = 0; i < boxes; ++i)
+  start_reading(3);
+  cairn_section_request* requests = memory(blocks, sizeof *requests);
+  for (int64_t i = 0; i < blocks; ++i)
     requests[i] =
         (cairn_section_request){keys[i], 0, {&back[row(i, 1, 1)], CAIRN_F64, 3, shape, strides}, true};
-  ok(cairn_get_sections(version, requests, boxes));
-  finish("section_read");
+  ok(cairn_get_sections(version, requests, blocks));
+  free(requests);
+  finish("get_sections");
   check_interiors();
 }
 
-static cairn_region_request box(int64_t i, double* values) {
-  return (cairn_region_request){{3, {i * side, 0, 0}, {side, side, side}},
-                                {&values[row(i, 1, 1)], CAIRN_F64, .strides = strides}};
+static cairn_region_request box(int64_t i, double* cells, const int64_t* strides) {
+  return (cairn_region_request){{3, {i * (nz - 2), 0, 0}, {nz - 2, ny - 2, nx - 2}},
+                                {&cells[row(i, 1, 1)], CAIRN_F64, .strides = strides}};
 }
 
-static void arrays(void) {
-  start_writing(5);
-  for (int64_t i = 0; i < boxes; ++i) {
-    const cairn_region_request ours = box(i, data);
+static void boxes(const int64_t* strides) {
+  start_writing(4);
+  for (int64_t i = 0; i < blocks; ++i) {
+    const cairn_region_request ours = box(i, data, strides);
     ok(cairn_put_box(transaction, "field", &ours.region, &ours.into));
   }
-  finish("box_write");
+  finish("put_box");
 
-  static cairn_region_request requests[boxes];
   cairn_array* array;
-  start_reading(5);
-  for (int64_t i = 0; i < boxes; ++i) requests[i] = box(i, back);
+  start_reading(4);
+  cairn_region_request* requests = memory(blocks, sizeof *requests);
+  for (int64_t i = 0; i < blocks; ++i) requests[i] = box(i, back, strides);
   ok(cairn_open_array(version, "field", &array));
-  ok(cairn_read_many(array, requests, boxes, NULL));
+  ok(cairn_read_many(array, requests, blocks, NULL));
   cairn_close_array(array);
-  finish("box_read");
+  free(requests);
+  finish("read_boxes");
   check_interiors();
 }
 
 int main(int argc, char** argv) {
-  FILE* file = argc == 2 ? fopen(argv[1], "rb") : NULL;
+  if (argc != 7) return 2;
+  int64_t* numbers[] = {&blocks, &nz, &ny, &nx};
+  for (int i = 0; i < 4; ++i) *numbers[i] = strtoll(argv[3 + i], NULL, 10);
+  values = nz * ny * nx;
+  data = memory(blocks, values * 8);
+  back = memory(blocks, values * 8);
+  keys = memory(blocks, sizeof *keys);
+  FILE* file = fopen(argv[2], "rb");
   if (!file) return 2;
-  const size_t got = fread(data, 8, total, file);
+  const int64_t got = (int64_t)fread(data, values * 8, blocks, file);
   fclose(file);
-  if (got != total) return 2;
-  memset(back, 0, sizeof back);
-  for (int i = 0; i < small_blocks; ++i) sprintf(keys[i], "block/%d", 1000000 + i);
+  if (got != blocks) return 2;
+  memset(back, 1, blocks * values * 8);
+  for (int i = 0; i < blocks; ++i) sprintf(keys[i], "block/%d", 1000000 + i);
 
   cairn_store* store;
   ok(cairn_connect(NULL, &store));
-  ok(cairn_open_run(store, "interfaces", &run));
+  ok(cairn_open_run(store, argv[1], &run));
   start_writing(1);
   finish(NULL);
-  blocks();
-  sections();
-  arrays();
+  const int64_t shape[] = {nz - 2, ny - 2, nx - 2}, strides[] = {ny * nx * 8, nx * 8, 8};
+  dense();
+  sections(shape, strides);
+  boxes(strides);
   cairn_close_run(run);
   cairn_close_store(store);
 }

@@ -40,12 +40,12 @@ class Bench:
         return sum(node["archive_bytes_read"] for node in nodes)
 
     def read(self, blocks: Blocks, order: str, way: str, *, evicted_by: str = "",
-             alone: bool = False, most: int = 1 << 30) -> None:
+             alone: bool = False, restarts: bool = False, most: int = 1 << 30) -> None:
         run, _, size, layout = blocks
         if evicted_by:
             self.run("cairn", "evict", run, 1)
             before = self.archive_bytes()
-        source = self.archive if alone else evicted_by or "open"
+        source = self.archive if alone else "restart" if restarts else evicted_by or "open"
         printed = self.run("read_loops", *blocks, source, order, way, most)
         count, seconds, cpu, received, sent, *calls = map(float, printed.split())
         line = (f"{size:7} B {layout:8} {order:10} {way:7} {seconds:6.3f} s; "
@@ -74,6 +74,8 @@ def scattered(bench: Bench) -> None:
     blocks = bench.blocks(500_000, 256, "shuffled")
     for order in "share6", "share64", "share2000", "stride64", "stride2000", "random":
         bench.read(blocks, order, "many")
+    for order in "stride64", "stride2000":
+        bench.read(blocks, order, "many", restarts=True)
     bench.read(blocks, "random", "queue")
     for order in "random", "skewed":
         bench.read(blocks, order, "loop", most=5000)
