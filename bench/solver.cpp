@@ -1,6 +1,6 @@
-// What checkpoints add to a run of the p4est example's solver. bench/solver.sh runs it.
+// What checkpoints add to a run of the p4est example's solver. bench/solver.sh and solver_beside.sh run it.
 //
-//   solver_bench MESH_FOLDER RANK_MB ROUNDS
+//   solver_bench MESH_FOLDER RANK_MB ROUNDS [PERIOD_S]
 //
 // The example's own state is under a megabyte a rank, so each rank saves that much mesh data with it. Every
 // period starts from the same forest, and the ways take turns, so that the machine's drift meets them alike.
@@ -105,7 +105,7 @@ class Job {
   std::int64_t step_ = 0;
 };
 
-void measure(const char* folder, std::size_t bytes, int rounds) {
+void measure(const char* folder, std::size_t bytes, int rounds, double period_s) {
   Job job(folder, bytes);
   const auto run = [&](const char* name, const cairn::StoreOptions& options) {
     return cairn::Store::connect(options).run(fmt::format("{}-{}", name, job.me.job));
@@ -116,20 +116,20 @@ void measure(const char* folder, std::size_t bytes, int rounds) {
   Way trial{"trial", run("trial", blocking)};
   Way alone{"alone"};
   for (Way* way : {&alone, &alone, &trial, &trial}) job.period(*way, trial_cycles);
-  // The background has ended by then, and more cycles would only add noise.
-  auto cycles =
-      static_cast<int>(2.5 * quantile(trial.blocked, 0) / quantile(alone.periods, 0) * trial_cycles);
+  // With no period, the background has ended by then, and more cycles would only add noise.
+  const double computing_s = period_s > 0 ? period_s : 2.5 * quantile(trial.blocked, 0);
+  auto cycles = static_cast<int>(computing_s / quantile(alone.periods, 0) * trial_cycles);
   MPI_Bcast(&cycles, 1, MPI_INT, 0, MPI_COMM_WORLD);
 
+  std::vector ways{Way{"none"}, Way{"blocking", trial.run},
+                   Way{"memory", run("memory", {.memory_bytes = bytes + (64 << 20), .spool = "off"}), true}};
   // With the default memory, little of so small a state would reach the disk.
-  std::array ways{Way{"none"}, Way{"blocking", run("blocking", blocking)},
-                  Way{"memory", run("memory", {.memory_bytes = bytes + (64 << 20), .spool = "off"}), true},
-                  Way{"disk", run("disk", {.memory_bytes = 16 << 20}), true}};
+  if (period_s == 0) ways.push_back({"disk", run("disk", {.memory_bytes = 16 << 20}), true});
   for (int round = 0; round < rounds; ++round) {
     for (Way& way : ways) job.period(way, cycles);
   }
   if (job.me.rank != 0) return;
-  const double interval = 10 * quantile(ways[1].blocked, 0.5);
+  const double interval = period_s > 0 ? quantile(ways[0].periods, 0.5) : 10 * quantile(ways[1].blocked, 0.5);
   for (const Way& way : ways) {
     const double added = quantile(way.periods, 0.5) - quantile(ways[0].periods, 0.5);
     fmt::print("{}: {:+.2f}% of {:.1f} s; periods {:.2f}; blocked {:.3f}; background CPU {:.3f}; ", way.name,
@@ -144,11 +144,11 @@ void measure(const char* folder, std::size_t bytes, int rounds) {
 }  // namespace
 
 int main(int argc, char** argv) {
-  if (argc != 4) return fmt::print(stderr, "usage: solver_bench MESH_FOLDER RANK_MB ROUNDS\n"), 2;
+  if (argc < 4) return fmt::print(stderr, "usage: solver_bench MESH_FOLDER RANK_MB ROUNDS [PERIOD_S]\n"), 2;
   MPI_Init(&argc, &argv);
   sc_init(MPI_COMM_WORLD, /*catch_signals=*/0, /*print_backtrace=*/0, nullptr, SC_LP_ERROR);
   p4est_init(nullptr, SC_LP_ERROR);
-  measure(argv[1], std::stoull(argv[2]) * 1'000'000, std::stoi(argv[3]));
+  measure(argv[1], std::stoull(argv[2]) * 1'000'000, std::stoi(argv[3]), argc > 4 ? std::stod(argv[4]) : 0);
   sc_finalize();
   MPI_Finalize();
 }
