@@ -18,14 +18,17 @@ void Catalog::feed(const Event& event) {
   std::unique_lock lock(mutex_);
   const auto awaited = [this] {
     const auto& recovery = proposer_.recovery();
-    return std::tuple(proposer_.busy(), proposer_.claim().has_value(),
+    return std::tuple(proposer_.claim().has_value(),
                       recovery ? std::optional(recovery->stage()) : std::nullopt);
   };
   const auto before = awaited();
   event();
+  const std::vector<Write> ended = advance_writes();
+  const auto outcome = ended.empty() ? Done{} : attempt([this] { throw_unless_held(); });
   if (proposer_.next_tick() < tick_period_) hurried_.notify_one();
   if (awaited() != before) changed_.notify_all();
   send_calls(lock);
+  for (const Write& write : ended) write.done(outcome);
 }
 
 // It releases the lock, since a call on a network that has stopped fails on the caller's thread.
@@ -150,7 +153,7 @@ Records Catalog::load(const std::stop_token& stop) {
   lock.unlock();
   Records records = read_all(self_, claim.life, claim.incarnation, stop);
   // The pages fit together if nobody else has written since the claim.
-  submit({}, stop);
+  write({}, stop);
   return records;
 }
 
@@ -170,33 +173,46 @@ Records Catalog::read_all(NodeId node, const Life& life, Incarnation incarnation
 }
 
 void Catalog::write(const std::vector<Change>& changes, const std::stop_token& stop) {
-  std::vector<Change> part;
+  const auto outcome = std::make_shared<std::optional<Result<Done>>>();
+  start_write(changes, [this, outcome](Result<Done> result) {
+    const std::lock_guard lock(mutex_);
+    *outcome = std::move(result);
+    changed_.notify_all();
+  });
+  std::unique_lock lock(mutex_);
+  if (!changed_.wait(lock, stop, [&] { return outcome->has_value(); })) check_stop(stop);
+  outcome->value().value();
+}
+
+void Catalog::start_write(std::vector<Change> changes, Callback<Done> done) {
+  std::deque<std::vector<Change>> parts(1);
   std::size_t bytes = 0;
-  for (const Change& change : changes) {
+  for (Change& change : changes) {
     if (change.bytes() > record_bytes)
       fail(Errc::invalid, "a record of {} bytes is too large for the catalog; the limit is {}",
            change.bytes(), record_bytes);
-    if (!part.empty() && bytes + change.bytes() > write_bytes) {
-      submit(std::exchange(part, {}), stop);
+    if (!parts.back().empty() && bytes + change.bytes() > write_bytes) {
+      parts.emplace_back();
       bytes = 0;
     }
-    part.push_back(change);
     bytes += change.bytes();
+    parts.back().push_back(std::move(change));
   }
-  submit(std::move(part), stop);
+  feed([&] { writes_.push_back({std::move(parts), std::move(done)}); });
 }
 
-void Catalog::submit(std::vector<Change> changes, const std::stop_token& stop) {
-  std::unique_lock lock(mutex_);
-  const auto await_idle = [&] {
-    if (!changed_.wait(lock, stop, [this] { return !holds_term() || !proposer_.busy(); })) check_stop(stop);
-    throw_unless_held();
-  };
-  await_idle();
-  proposer_.submit(std::move(changes));
-  send_calls(lock);
-  lock.lock();
-  await_idle();
+std::vector<Catalog::Write> Catalog::advance_writes() {
+  std::vector<Write> ended;
+  while (!writes_.empty() && !(holds_term() && proposer_.busy())) {
+    if (auto& parts = writes_.front().parts; holds_term() && !parts.empty()) {
+      proposer_.submit(std::move(parts.front()));
+      parts.pop_front();
+    } else {
+      ended.push_back(std::move(writes_.front()));
+      writes_.pop_front();
+    }
+  }
+  return ended;
 }
 
 void Catalog::resign(const std::string& why) {

@@ -32,6 +32,8 @@ class Catalog {
   /// Applies the changes in order. Up to write_bytes of them are all or nothing; a longer list may be cut.
   /// With none, it returns only if this node held its term at some moment after the call began.
   void write(const std::vector<Change>& changes, const std::stop_token& stop);
+  /// The same without waiting. `done` is called on any thread, at the latest by `resign`.
+  void start_write(std::vector<Change> changes, Callback<Done> done);
   /// Ends the term of the last claim.
   void resign(const std::string& why);
   /// Resigns if another member could take over, and says whether it did.
@@ -53,6 +55,11 @@ class Catalog {
   void end_recovery();
 
  private:
+  struct Write {
+    std::deque<std::vector<Change>> parts;  ///< Those that have not been submitted.
+    Callback<Done> done;
+  };
+
   template <class Event>
   void feed(const Event& event);
   void send_calls(std::unique_lock<std::mutex>& lock);
@@ -62,7 +69,8 @@ class Catalog {
   void await_stage(Recovery::Stage stage, Instant end, const std::stop_token& stop);
   bool holds_term() const;
   void throw_unless_held() const;
-  void submit(std::vector<Change> changes, const std::stop_token& stop);
+  /// Submits what is due, and returns the writes that have ended.
+  std::vector<Write> advance_writes();
   Records read_all(NodeId node, const Life& life, Incarnation incarnation, const std::stop_token& stop);
 
   const AddressBook& book_;
@@ -81,6 +89,7 @@ class Catalog {
   Millis tick_period_{0};
   Proposer proposer_;
   Claim claim_;  ///< The last that await_claim returned.
+  std::deque<Write> writes_;
   bool withdrawn_ = false;
   std::optional<Millis> standstill_;  ///< Since show_progress, without this process's pauses.
   Instant stepped_back_until_;

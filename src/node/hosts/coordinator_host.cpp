@@ -226,7 +226,7 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
   for (const NodeId node : present_nodes(members)) {
     node_.links().channel(node, Lane::small)->notify(net::pack(Announce{claim.term, node_.self}));
   }
-  held->serve(catalog_, writer_, stop);
+  held->serve(catalog_, stop);
   catalog_.require_term();  // A hand-over may be done before the next tick, and is then the true reason.
 }
 

@@ -61,7 +61,6 @@ class CoordinatorHost {
   std::shared_ptr<TermHost> term_;
   std::vector<std::function<void()>> gathered_;
   std::string trouble_;  ///< Why its last term ended, unless it has followed another node since.
-  Pool writer_{1};       ///< It starts with the node, as the host may have no thread left when a term begins.
   std::jthread thread_;
 };
 

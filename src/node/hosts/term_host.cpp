@@ -1,7 +1,5 @@
 #include "node/hosts/term_host.hpp"
 
-#include <future>
-
 #include "commit/protocol/timing.hpp"
 #include "monitor/event_log.hpp"
 #include "node/hosts/archive_errands.hpp"
@@ -126,11 +124,7 @@ void TermHost::require_reach(catalog::Catalog& catalog) const {
        catalog::quorum);
 }
 
-void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_token& stop) {
-  std::future<void> written;
-  const std::shared_ptr<void> finish(nullptr, [&written](void*) {
-    if (written.valid()) written.wait();
-  });
+void TermHost::serve(catalog::Catalog& catalog, const std::stop_token& stop) {
   Instant ticked = Clock::now();
   Instant stepped = ticked;
   Millis unpassed{0};
@@ -163,14 +157,13 @@ void TermHost::serve(catalog::Catalog& catalog, Pool& writer, const std::stop_to
       coordinator_.step();
     }
     if (auto changes = coordinator_.outbox().begin_flush()) {
-      auto done = std::make_shared<std::promise<void>>();
-      written = done->get_future();
-      writer.run([this, &catalog, stop, done = std::move(done), changes = std::move(*changes)] {
-        post([this, flushed = attempt([&] { catalog.write(changes, stop); })]() mutable {
+      catalog.start_write(std::move(*changes), [term = weak_from_this()](Result<Done> flushed) {
+        const std::shared_ptr<TermHost> held = term.lock();
+        if (!held) return;
+        held->post([host = held.get(), flushed = std::move(flushed)]() mutable {
           flushed.value();
-          coordinator_.outbox().end_flush();
+          host->coordinator_.outbox().end_flush();
         });
-        done->set_value();
       });
     }
     // Asked again, since the process may have paused.

@@ -18,8 +18,7 @@ class TermHost : public std::enable_shared_from_this<TermHost> {
       : self_(settings.self), nodes_(nodes), metrics_(metrics), coordinator_(settings, std::move(ledger)) {}
 
   /// Returns when a stop is requested. Throws why the term has ended otherwise.
-  /// Either way, `writer` is then done with the term's changes.
-  void serve(catalog::Catalog& catalog, Pool& writer, const std::stop_token& stop);
+  void serve(catalog::Catalog& catalog, const std::stop_token& stop);
 
   /// These are safe on any thread.
   void receive(commit::Batch batch, std::shared_ptr<net::Peer> peer);
