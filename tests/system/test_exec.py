@@ -73,6 +73,15 @@ def test_a_compiled_program(shared: Cluster, run: str, tmp_path: Path, mpi: str,
     check_restart(Site(shared, run, tmp_path / "job", mpi), exec_flags, [program], first)
 
 
+@pytest.mark.parametrize("mpi", ["openmpi", "mpich"])
+def test_rows_that_are_not_saved_come_back(shared: Cluster, run: str, tmp_path: Path, mpi: str) -> None:
+    program = build(tmp_path, mpi, "view.c")
+    plain, site = (Site(shared, run, tmp_path / name, mpi) for name in ("plain", "job"))
+    plain.launch(2, program, 2)
+    site.exec(3, ["--match", "chk*", "--end", "typo"], program, 2, succeeds=False)
+    assert site.saved() == [] and site.unsaved() == files_in(plain.folder) != {}
+
+
 @pytest.fixture
 def two_hosts(shared: Cluster, run: str, tmp_path: Path) -> Iterator[Site]:
     """Odd and even ranks talk by TCP, and see the folder through two mounts that cache sizes and names."""
