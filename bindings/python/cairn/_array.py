@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import DTypeLike
 
 from . import _native
-from ._device import DeviceArray, by_device
+from ._device import DeviceArray, any_on_device, by_device
 from ._errors import Invalid
 from ._origin import VersionOrigin
 from ._slicing import Index, Piece, ascending, by_position, dense_strides, per_axis, pieces, shape_of
@@ -80,17 +80,19 @@ class Array:
             raise TypeError("a region must be a cairn.Box; index the array to read by slices")
         if len(outs) != len(regions):
             raise Invalid(f"there are {len(regions)} regions, but out has {len(outs)} arrays")
-        results = [Region(np.empty(region.count, self.dtype, self.order) if given is None else given, [])
-                   for region, given in zip(regions, outs)]
+        arrays = [np.empty(region.count, self.dtype, self.order) if given is None else given
+                  for region, given in zip(regions, outs)]
         allow_gaps = allow_gaps or all(given is None for given in outs)
-        for device, reads in by_device((*pair, pair[1].values) for pair in zip(regions, results)).items():
-            places = [(region.start, check_out(into, region.count, self.dtype)) for region, _, into in reads]
-            for (_, result, _), boxes in zip(reads, self._native.read_into(places, allow_gaps, device)):
-                result.uncovered.extend(Box(*box) for box in boxes)
-        for region, given, (values, uncovered) in zip(regions, outs, results):
-            for box in uncovered if given is None else ():
-                values[box.slices(region.start)] = self._blank
-        return results
+        gaps: dict[int, list[Box]] = {}
+        groups = by_device(enumerate(arrays)) if any_on_device(arrays) else {None: list(enumerate(arrays))}
+        for device, reads in groups.items():
+            places = ((regions[i].start, check_out(into, regions[i].count, self.dtype)) for i, into in reads)
+            gaps |= {i: [Box(*box) for box in boxes] for (i, _), boxes
+                     in zip(reads, self._native.read_into(places, allow_gaps, device)) if boxes}
+        for i, boxes in gaps.items():
+            for box in boxes if outs[i] is None else ():
+                arrays[i][box.slices(regions[i].start)] = self._blank
+        return [Region(values, gaps.get(i, [])) for i, values in enumerate(arrays)]
 
     def __getitem__(self, index: Index) -> Any:
         """A masked array. If every axis has an integer, a number or numpy.ma.masked."""

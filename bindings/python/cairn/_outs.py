@@ -24,6 +24,11 @@ def _place_for(out: Any) -> Any:
     return out
 
 
+def is_plain(out: Any) -> bool:
+    """Whether its buffer says all that there is to it, as nearly every one's does."""
+    return type(out) is np.ndarray and out.dtype.names is None
+
+
 def fill(outs: Sequence[Any], read: Callable[[list[Any]], None]) -> None:
     """Has `read` write every byte of one place for each of `outs`, which then hold those values."""
     outs = [np.asarray(out) if isinstance(out, memoryview) and "{" in out.format else out for out in outs]

@@ -38,7 +38,8 @@ def check_out(out: Values, shape: tuple[int, ...], dtype: np.dtype[Any]) -> Valu
         raise Invalid(f"out is {out.dtype} of shape {out.shape}, but must be {dtype} of shape {shape}")
     if not out.flags.writeable:
         raise Invalid("out is read-only")
-    check_unmasked(out)
+    if type(out) is not np.ndarray:
+        check_unmasked(out)
     return out
 
 

@@ -9,12 +9,12 @@ import numpy as np
 from . import _native
 from ._array import Array
 from ._block import Block
-from ._device import DeviceArray, any_on_device, by_device
+from ._device import DeviceArray, by_device
 from ._errors import Invalid, NotFound
 from ._family import Family
 from ._file import RawFile
 from ._origin import VersionOrigin
-from ._outs import fill
+from ._outs import fill, is_plain
 from ._records import dtype_of
 from ._queue import GetQueue
 from ._values import ArrayInfo, Key, Name, Values, array_info, version_info
@@ -61,7 +61,10 @@ class Version:
         """A whole block, with its type and shape. `out` must have the same, and may have any strides."""
         if out is None:
             out = self._place_for(key, *self._native.stat((key,)))
-        self._fill((key,), (out,))
+        if is_plain(out):
+            self._native.read_blocks(((key, out),), None)
+        else:
+            self._fill((key,), (out,))
         return out
 
     def get_many(self, keys: Iterable[Key] | Mapping[Key, Values]) -> dict[Key, Values]:
@@ -133,12 +136,12 @@ class Version:
         return arrays
 
     def _fill(self, keys: Sequence[Name], outs: Sequence[Any]) -> None:
+        if all(map(is_plain, outs)):
+            return self._native.read_blocks(zip(keys, outs), None)
+
         def read(places: list[Any]) -> None:
-            if any_on_device(places):
-                for device, reads in by_device(zip(keys, places)).items():
-                    self._native.read_blocks(reads, device)
-            else:
-                self._native.read_blocks(zip(keys, places), None)
+            for device, reads in by_device(zip(keys, places)).items():
+                self._native.read_blocks(reads, device)
 
         fill(outs, read)
 
