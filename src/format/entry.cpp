@@ -6,6 +6,7 @@
 
 #include "base/serial.hpp"
 #include "format/array/box_key.hpp"
+#include "format/prefix.hpp"
 
 namespace cairn::format {
 namespace {
@@ -16,7 +17,6 @@ constexpr char extent_kind = 'e';
 constexpr char segment_kind = 's';
 constexpr char writer_kind = 'w';
 constexpr char borrowed_kind = 'x';
-constexpr std::size_t usual_value_bytes = 64;
 
 template <class Number>
 void append_big_endian(std::string& key, Number value) {
@@ -46,13 +46,15 @@ std::uint32_t get_fixed(serial::Reader& in, int bytes) {
   return value;
 }
 
+std::size_t room_for(const Extent& extent) {
+  return (13 + extent.frames.size()) * serial::most_varint_bytes<std::uint64_t>;
+}
+
 // Neighbouring keys can come from any ranks. So all that they still have in common comes first, where it
 // compresses to one repeat, and the rest takes no more bytes than it needs.
-void put_extent(std::string& value, const Extent& extent) {
+char* put_extent(char* out, const Extent& extent) {
   static_assert(limits::longest_segment_bytes < 1U << 24);
   const auto& [id, length, placement] = extent.segment;
-  std::array<char, 13 * serial::most_varint_bytes<std::uint64_t>> fields;
-  char* out = fields.data();
   const auto put = [&](auto... numbers) {
     ((out = serial::write_varint(out, static_cast<std::uint64_t>(numbers))), ...);
   };
@@ -62,8 +64,8 @@ void put_extent(std::string& value, const Extent& extent) {
   put_fixed(out, id.offset, 4);
   put_fixed(out, length, 3);
   put_fixed(out, extent.offset, 3);
-  value.append(fields.data(), out - fields.data());
-  for (const std::uint32_t frame : extent.frames) serial::put(value, frame);
+  for (const std::uint32_t frame : extent.frames) put(frame);
+  return out;
 }
 
 Extent get_extent(serial::Reader& in) {
@@ -186,26 +188,23 @@ std::string encode_layout(const Layout& layout) {
   return value;
 }
 
-void finish_block(std::string& value, std::uint32_t rank, std::uint64_t size, const Extent* first) {
-  serial::put(value, size);
-  if (first != nullptr) {
-    put_extent(value, *first);
-  } else {
-    serial::put(value, rank);
-  }
+std::string_view BlockEncoder::encode(std::string_view layout, std::uint32_t rank, std::uint64_t size,
+                                      const Extent* first) {
+  const std::size_t room = layout.size() + 2 * serial::most_varint_bytes<std::uint64_t> +
+                           (first != nullptr ? room_for(*first) : 0);
+  if (room_.size() < room) room_.resize(room);
+  char* const out = serial::write_varint(copy_short(layout, room_.data()), size);
+  return {room_.data(), first != nullptr ? put_extent(out, *first) : serial::write_varint(out, rank)};
 }
 
 std::string encode_block(const BlockEntry& entry) {
-  std::string value = encode_layout(entry.layout);
-  finish_block(value, entry.rank, entry.size, entry.first ? &*entry.first : nullptr);
-  return value;
+  return std::string(BlockEncoder().encode(encode_layout(entry.layout), entry.rank, entry.size,
+                                           entry.first ? &*entry.first : nullptr));
 }
 
 std::string encode_extent(const Extent& extent) {
-  std::string value;
-  value.reserve(usual_value_bytes);
-  put_extent(value, extent);
-  return value;
+  std::string value(room_for(extent), '\0');
+  return {value.data(), put_extent(value.data(), extent)};
 }
 
 BlockEntry parse_block(std::string_view value) {

@@ -61,9 +61,17 @@ std::string prefix_end(std::string prefix);
 
 /// The extents must be such as the parsers accept.
 std::string encode_block(const BlockEntry& entry);
-/// The same in two steps, for many blocks of one layout. The second appends to a copy of the first's result.
+/// The same in two steps, for many blocks of few layouts.
 std::string encode_layout(const Layout& layout);
-void finish_block(std::string& value, std::uint32_t rank, std::uint64_t size, const Extent* first);
+class BlockEncoder {
+ public:
+  /// The result is valid until the next call.
+  std::string_view encode(std::string_view layout, std::uint32_t rank, std::uint64_t size,
+                          const Extent* first);
+
+ private:
+  std::string room_;
+};
 std::string encode_extent(const Extent& extent);
 /// These throw Corrupt unless every place that the entry names lies inside its segment.
 BlockEntry parse_block(std::string_view value);

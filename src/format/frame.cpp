@@ -31,7 +31,7 @@ class Contest {
 
   void run(const FrameHint& hint, Effort effort, codec::LastSearch& last) {
     if (effort == Effort::none) return;
-    if (raw_.size() < codec::min_survey_bytes) return try_zstd();
+    if (hint.gridless || raw_.size() < codec::min_survey_bytes) return try_zstd();
     // zstd is several times slower than prediction, so it must promise a gain.
     const double margin = effort == Effort::best ? 1.03 : 1.25;
     const double entropy = codec::entropy_share(raw_);

@@ -19,6 +19,7 @@ struct FrameHint {
   std::uint32_t row_elements = 0;  ///< 0 if there are no rows.
   std::uint32_t plane_rows = 0;    ///< 0 if there are no planes.
   bool follows_noise = false;      ///< The frame before would not shrink, so repeats are not looked for.
+  bool gridless = false;           ///< Only repeats are worth a look.
 };
 
 /// How to cut a block: every frame but the last takes `frame_bytes`, at most limits::frame_bytes.

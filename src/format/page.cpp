@@ -1,7 +1,6 @@
 #include "format/page.hpp"
 
 #include "format/fixed.hpp"
-#include "format/prefix.hpp"
 
 namespace cairn::format {
 namespace {
@@ -55,18 +54,20 @@ void PageWriter::add(std::string_view key, std::string_view value) {
     shared = 0;
   }
   const std::string_view suffix = key.substr(shared);
-  serial::put_varint(lengths_, shared);
-  serial::put_varint(lengths_, suffix.size());
-  serial::put_varint(lengths_, value.size());
-  suffixes_ += suffix;
-  values_ += value;
-  advance_key(last_key_, shared, suffix);
+  char* out = lengths_.write_from(lengths_.size(), 3 * serial::most_varint_bytes<std::uint64_t>);
+  for (const std::size_t length : {shared, suffix.size(), value.size()})
+    out = serial::write_varint(out, length);
+  lengths_.end_at(out);
+  suffixes_.replace_from(suffixes_.size(), suffix);
+  values_.replace_from(values_.size(), value);
+  last_key_.replace_from(shared, suffix);
 }
 
 PageLink PageWriter::flush(std::uint8_t height, const PageSink& sink) {
   page_ = {static_cast<char>(page_version), static_cast<char>(height)};
-  for (std::string* part : {&lengths_, &suffixes_, &values_}) {
-    serial::put(page_, *part);
+  for (GrowingText* part : {&lengths_, &suffixes_, &values_}) {
+    serial::put_varint(page_, part->size());
+    page_ += *part;
     part->clear();
   }
   entries_ = 0;

@@ -7,6 +7,7 @@
 
 #include "base/serial.hpp"
 #include "format/index.hpp"
+#include "format/prefix.hpp"
 
 namespace cairn::format {
 
@@ -34,10 +35,10 @@ class PageWriter {
   std::size_t entries_ = 0;
   bool started_ = false;
   std::string first_key_;
-  std::string last_key_;
-  std::string lengths_;
-  std::string suffixes_;
-  std::string values_;
+  GrowingText last_key_;
+  GrowingText lengths_;
+  GrowingText suffixes_;
+  GrowingText values_;
   std::string page_;
 };
 

@@ -3,12 +3,11 @@
 #include <utility>
 
 #include "base/serial.hpp"
-#include "format/prefix.hpp"
 
 namespace cairn::format {
 namespace {
 
-constexpr std::uint8_t run_version = 1;
+constexpr std::uint8_t run_version = 2;
 
 class RunCursor final : public Cursor {
  public:
@@ -20,11 +19,18 @@ class RunCursor final : public Cursor {
     if (!std::exchange(started_, true)) check_version("a list of keys", in_.take(1)[0], run_version);
     const std::size_t shared = in_.varint();
     const std::string_view suffix = in_.take(in_.varint());
-    value_ = in_.take(in_.varint());
     if (!rises(key_, shared, suffix) && !repeats(key_, shared, suffix)) {
       fail(Errc::corrupt, "a list of keys is out of order");
     }
-    advance_key(key_, shared, suffix);
+    key_.replace_from(shared, suffix);
+    const std::size_t head = in_.varint(value_.size());
+    const std::size_t tail = in_.varint(value_.size() - head);
+    const std::string_view middle = in_.take(in_.varint());
+    if (const std::size_t replaced = value_.size() - head - tail; replaced == middle.size()) {
+      copy_short(middle, value_.data() + head);
+    } else {
+      value_.replace(head, replaced, middle);
+    }
     return true;
   }
   std::string_view key() const override { return key_; }
@@ -34,8 +40,8 @@ class RunCursor final : public Cursor {
   std::string owned_;
   serial::Reader in_;
   bool started_ = false;
-  std::string key_;
-  std::string_view value_;
+  GrowingText key_;
+  std::string value_;
 };
 
 /// A tournament in which each match remembers its loser, so a new entry replays just one path.
@@ -99,24 +105,32 @@ void RunBuilder::add(std::string_view key, std::string_view value) {
   if (!rises(last_key_, shared, suffix) && !repeats(last_key_, shared, suffix)) {
     fail(Errc::invalid, "keys were added to a list out of order");
   }
-  if (bytes_.empty()) bytes_.push_back(run_version);
-  serial::put_varint(bytes_, shared);
-  serial::put_varint(bytes_, suffix.size());
-  bytes_ += suffix;
-  serial::put_varint(bytes_, value.size());
-  bytes_ += value;
-  advance_key(last_key_, shared, suffix);
+  const std::size_t head = shared_prefix(last_value_, value);
+  const std::size_t tail = shared_suffix(std::string_view(last_value_).substr(head), value.substr(head));
+  const std::string_view middle = value.substr(head, value.size() - head - tail);
+  char* out = bytes_.write_from(
+      bytes_.size(), 1 + 5 * serial::most_varint_bytes<std::uint64_t> + suffix.size() + middle.size());
+  if (bytes_.size() == 0) *out++ = run_version;
+  out = copy_short(suffix, serial::write_varint(serial::write_varint(out, shared), suffix.size()));
+  out = serial::write_varint(serial::write_varint(out, head), tail);
+  bytes_.end_at(copy_short(middle, serial::write_varint(out, middle.size())));
+  spared_bytes_ += head + tail;
+  last_key_.replace_from(shared, suffix);
+  last_value_.replace_from(head, value.substr(head));
 }
 
 std::string RunBuilder::finish() {
-  last_key_.clear();
-  return std::exchange(bytes_, {});
+  std::string run(bytes_);
+  for (GrowingText* text : {&bytes_, &last_key_, &last_value_}) text->clear();
+  spared_bytes_ = 0;
+  return run;
 }
 
 std::unique_ptr<Cursor> read_run(std::string run) { return std::make_unique<RunCursor>(std::move(run)); }
 std::unique_ptr<Cursor> view_run(std::string_view run) { return std::make_unique<RunCursor>(run); }
 
 std::unique_ptr<Cursor> merge(std::vector<std::unique_ptr<Cursor>> inputs) {
+  if (inputs.size() == 1) return std::move(inputs.front());
   return std::make_unique<MergeCursor>(std::move(inputs));
 }
 

@@ -1,11 +1,13 @@
 // Sorted lists of index entries, as writers send them and nodes merge them. Keys compare as unsigned
-// bytes. A run is prefix-compressed bytes that can be sent as they are.
+// bytes. A run holds only how each key and value differ from the last, and can be sent as it is.
 #pragma once
 
 #include <memory>
 #include <string>
 #include <string_view>
 #include <vector>
+
+#include "format/prefix.hpp"
 
 namespace cairn::format {
 
@@ -24,12 +26,16 @@ class RunBuilder {
  public:
   void add(std::string_view key, std::string_view value);
   std::size_t bytes() const { return bytes_.size(); }
+  /// What it would take if no value shared bytes with another, as after a merge none may.
+  std::size_t full_bytes() const { return bytes_.size() + spared_bytes_; }
   /// Returns the run and starts a new one. A run with no entries is an empty string.
   std::string finish();
 
  private:
-  std::string bytes_;
-  std::string last_key_;
+  GrowingText bytes_;
+  GrowingText last_key_;
+  GrowingText last_value_;
+  std::size_t spared_bytes_ = 0;
 };
 
 /// A cursor over one run, which it owns or which must outlive it.

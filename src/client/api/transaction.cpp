@@ -26,13 +26,18 @@ ByteView view(const void* data, std::size_t size) {
 }
 
 /// A layout that states no type gets the memory's, or that of its elements' parts if the shape counts those.
-Layout typed(Pointer<const void> data, std::uint64_t size, Layout layout) {
+Type type_of_block(Pointer<const void> data, std::uint64_t size, const Layout& layout) {
   const Type held = data.type().value_or(Type::bytes);
   std::uint64_t shaped = size_of(held);
   for (const std::uint64_t extent : layout.shape) shaped *= extent;
   const bool whole = layout.shape.empty() ? size % size_of(held) == 0 : size == shaped;
-  layout.type = layout.type == Type::bytes && whole ? held : client::memory_type(data, layout.type);
-  return layout;
+  return layout.type == Type::bytes && whole ? held : client::memory_type(data, layout.type);
+}
+
+/// It is a copy, in `spare`, only if its type changes.
+const Layout& typed(Pointer<const void> data, std::uint64_t size, const Layout& layout, Layout& spare) {
+  const Type type = type_of_block(data, size, layout);
+  return type == layout.type ? layout : spare = {type, layout.shape, layout.fields};
 }
 
 }  // namespace
@@ -63,12 +68,14 @@ VersionId Transaction::id() const { return usable(writer_).version(); }
 
 void Transaction::put(std::string_view key, Pointer<const void> data, std::size_t size,
                       const Layout& layout) {
-  usable(writer_).put(key, view(data, size), typed(data, size, layout), false);
+  Layout spare;
+  usable(writer_).put(key, view(data, size), typed(data, size, layout, spare), false);
 }
 
 void Transaction::put_borrowed(std::string_view key, Pointer<const void> data, std::size_t size,
                                const Layout& layout) {
-  usable(writer_).put(key, view(data, size), typed(data, size, layout), true);
+  Layout spare;
+  usable(writer_).put(key, view(data, size), typed(data, size, layout, spare), true);
 }
 
 void Transaction::put_stream(std::string_view key,
@@ -82,7 +89,8 @@ void Transaction::put_cells(std::string_view key, const Point& count, const Sour
   const Pointer<const void> data(cells.data, client::memory_type(cells.data, cells.type));
   std::uint64_t size = size_of(cells.type);
   for (const std::int64_t extent : count) size *= static_cast<std::uint64_t>(extent);
-  usable(writer_).put_cells(key, count, cells, typed(data, size, layout));
+  Layout spare;
+  usable(writer_).put_cells(key, count, cells, typed(data, size, layout, spare));
 }
 
 DeviceCopy Transaction::set_device(DeviceCopy copy) { return usable(writer_).set_device(std::move(copy)); }

@@ -18,12 +18,13 @@ void ChunkWriter::add(std::string_view key, std::string_view value) {
 }
 
 void ChunkWriter::finish() {
+  raw_bytes_ += run_.full_bytes();
   const std::string run = run_.finish();
   if (run.empty()) return;
-  raw_bytes_ += run.size();
   frame_.resize(run.size() + format::frame_overhead_bytes);
   const auto effort = run.size() < least_compressed_bytes ? format::Effort::none : format::Effort::best;
-  sink_({first_key_, frame_.substr(0, encoder_.encode(bytes_of(run), {}, effort, seed, room_in(frame_))),
+  sink_({first_key_,
+         frame_.substr(0, encoder_.encode(bytes_of(run), {.gridless = true}, effort, seed, room_in(frame_))),
          std::exchange(entries_, 0)});
 }
 

@@ -18,7 +18,7 @@ class ChunkWriter {
   void add(std::string_view key, std::string_view value);
   /// Passes on what is left.
   void finish();
-  /// Of the chunks so far, before compression.
+  /// Of the chunks so far, before compression. See RunBuilder::full_bytes.
   std::uint64_t raw_bytes() const { return raw_bytes_; }
 
  private:

@@ -10,19 +10,41 @@
 
 namespace cairn::client {
 
-std::size_t KeyList::add_block(std::string_view key, const Layout& layout, bool box) {
+std::uint32_t KeyList::number_of(const Layout& layout) {
   const auto parts = std::tie(layout.type, layout.shape, layout.fields);
   auto known = layout_numbers_.find(parts);
   if (known == layout_numbers_.end()) {
     known = layout_numbers_.emplace(parts, layouts_.size()).first;
     layouts_.push_back(format::encode_layout(layout));
   }
-  blocks_.push_back({.key_offset = keys_.size(),
-                     .key_length = static_cast<std::uint32_t>(key.size()),
-                     .layout = known->second,
-                     .box = box});
-  keys_ += key;
+  return known->second;
+}
+
+void KeyList::add(const Block& block) {
+  static_assert(format::index_key_bytes <= UINT16_MAX);
+  auto& [all, ordered, last] = arrivals_[block.box];
+  if (all++ == ordered && std::exchange(last, key_of(block)) < key_of(block)) ++ordered;
+  blocks_.push_back(block);
+}
+
+std::size_t KeyList::add_block(std::string_view key, const Layout& layout, bool box) {
+  add({.key = keys_.emplace_back(key).data(),
+       .layout = number_of(layout),
+       .box = box,
+       .key_length = static_cast<std::uint16_t>(key.size())});
   return blocks_.size() - 1;
+}
+
+void KeyList::add_sharers(const Sharers& sharers, std::size_t frame) {
+  std::vector<std::uint32_t> layouts(sharers.layouts.size());
+  std::ranges::transform(sharers.layouts, layouts.begin(), std::bind_front(&KeyList::number_of, this));
+  const char* key = keys_.emplace_back(sharers.keys).data();
+  for (std::uint32_t skip = 0; const auto& [key_bytes, layout, bytes, box] : sharers.blocks) {
+    add({key, static_cast<std::uint32_t>(frame), bytes > 0 ? skip : 0, layouts[layout], box,
+         static_cast<std::uint16_t>(key_bytes), bytes});
+    key += key_bytes;
+    skip += bytes;
+  }
 }
 
 KeyList::Keys KeyList::all() const {
@@ -64,19 +86,20 @@ void KeyList::extend(std::size_t number, std::size_t frame, std::uint32_t skip, 
            last.length + length <= format::extent_frames * limits::frame_bytes;
   };
   Block& block = blocks_[number];
-  if (block.stretches == 0) {
-    block.first_stretch = stretches_.size();
+  if (block.count == 0) {
+    block.first = stretches_.size();
   } else if (Stretch& last = stretches_.back(); continues(last)) {
     if (last.frames++ == 1) last.frame_bytes = last.length;
     last.length += length;
     return;
   }
   stretches_.push_back({frame, 1, skip, length, 0});
-  ++block.stretches;
+  ++block.count;
 }
 
-std::string_view KeyList::key_of(const Block& block) const {
-  return std::string_view(keys_).substr(block.key_offset, block.key_length);
+KeyList::Stretch KeyList::stretch_of(const Block& block, std::size_t number) const {
+  if (block.shared_bytes == 0) return stretches_[block.first + number];
+  return {block.first, 1, block.count, block.shared_bytes, 0};
 }
 
 void KeyList::describe_stretch(const Stretch& stretch, format::Extent& extent) const {
@@ -89,12 +112,14 @@ void KeyList::describe_stretch(const Stretch& stretch, format::Extent& extent) c
 
 std::vector<const KeyList::Block*> KeyList::in_order(bool boxes) const {
   std::vector<const Block*> blocks;
+  if (arrivals_[boxes].all == 0) return blocks;
+  blocks.reserve(arrivals_[boxes].all);
   for (const Block& block : blocks_) {
     if (block.box == boxes) blocks.push_back(&block);
   }
-  const auto key = [this](const Block* block) { return key_of(*block); };
+  const auto key = [](const Block* block) { return key_of(*block); };
   // Keys often come in order but for the last few.
-  auto unordered = std::ranges::is_sorted_until(blocks, {}, key);
+  auto unordered = blocks.begin() + static_cast<std::ptrdiff_t>(arrivals_[boxes].ordered);
   if (unordered - blocks.begin() < blocks.end() - unordered) unordered = blocks.begin();
   sort_by_text(std::span(unordered, blocks.end()), key);
   std::ranges::inplace_merge(blocks, unordered, {}, key);
@@ -105,7 +130,7 @@ SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party,
                          const std::optional<Erasures>& erasures) const {
   const std::vector<const Block*> boxes = in_order(true);
   const std::vector<const Block*> blocks = in_order(false);
-  const auto key = [this](const Block* block) { return key_of(*block); };
+  const auto key = [](const Block* block) { return key_of(*block); };
   if (const auto twice = std::ranges::adjacent_find(boxes, {}, key); twice != boxes.end()) {
     const format::ArrayKey box = format::parse_array_key(key(*twice)).value();
     fail(Errc::aborted, "rank {} put the box {} of the array {} twice, and boxes must not overlap", rank,
@@ -123,23 +148,29 @@ SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party,
     ++sorted.entries;
   };
   format::Extent extent;
-  std::string value;
-  const auto value_of = [&](const Block& block) -> std::string_view {
+  format::BlockEncoder values;
+  const Block* described = nullptr;  // By the extent.
+  const auto value_of = [&](const Block& block) {
     std::uint64_t size = 0;
-    for (std::size_t i = 0; i < block.stretches; ++i) size += stretches_[block.first_stretch + i].length;
-    if (block.stretches > 0) describe_stretch(stretches_[block.first_stretch], extent);
-    value = layouts_[block.layout];
-    format::finish_block(value, rank, size, block.stretches > 0 ? &extent : nullptr);
-    return value;
+    for (std::size_t i = 0; i < block.stretches(); ++i) size += stretch_of(block, i).length;
+    if (block.shared_bytes > 0 && described != nullptr && described->first == block.first) {
+      extent.skip = block.count;
+      extent.length = block.shared_bytes;
+    } else if (size > 0) {
+      describe_stretch(stretch_of(block, 0), extent);
+      described = block.shared_bytes > 0 ? &block : nullptr;
+    }
+    return values.encode(layouts_[block.layout], rank, size, size > 0 ? &extent : nullptr);
   };
   const auto add_extents = [&](const Block& block, const auto& extent_key) {
+    format::Extent later;
     std::uint64_t end = 0;
-    for (std::size_t i = 0; i < block.stretches; ++i) {
-      const Stretch& stretch = stretches_[block.first_stretch + i];
+    for (std::size_t i = 0; i < block.stretches(); ++i) {
+      const Stretch stretch = stretch_of(block, i);
       end += stretch.length;
       if (i == 0) continue;
-      describe_stretch(stretch, extent);
-      add(extent_key(key_of(block), end), format::encode_extent(extent));
+      describe_stretch(stretch, later);
+      add(extent_key(key_of(block), end), format::encode_extent(later));
     }
   };
   // On a base, erasures come first, since what is replaced may have been cut elsewhere.
@@ -156,16 +187,14 @@ SortedKeys KeyList::sort(std::uint32_t rank, commit::PartyId party,
     constexpr std::size_t ahead = 8;
     if (i + 2 * ahead < blocks.size()) {
       __builtin_prefetch(blocks[i + 2 * ahead]);
-      const Block& soon = *blocks[i + ahead];
-      __builtin_prefetch(&keys_[soon.key_offset]);
-      if (soon.stretches > 0) __builtin_prefetch(&stretches_[soon.first_stretch]);
+      __builtin_prefetch(blocks[i + ahead]->key);
     }
     const Block* block = blocks[i];
     if (i > 0 && key(block) == key(blocks[i - 1]))
       fail(Errc::aborted, "rank {} put the key {} twice", rank, quote(key(block)));
     format::advance_key(block_key, kind_bytes, key(block));
     add(block_key, value_of(*block));
-    if (erasures || block->stretches > 1) with_extents.push_back(block);
+    if (erasures || block->stretches() > 1) with_extents.push_back(block);
   }
   for (const Block* block : with_extents) {
     if (erasures) add(format::extent_key(key(block), 0), {});

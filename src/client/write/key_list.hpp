@@ -5,6 +5,7 @@
 #include <set>
 
 #include "client/cluster/protocol.hpp"
+#include "client/write/small_blocks.hpp"
 #include "format/entry.hpp"
 
 namespace cairn::client {
@@ -31,6 +32,8 @@ class KeyList {
   /// Blocks, frames and segments are numbered from 0, each in the order added. A box of an array is a block
   /// whose key is a format::box_key.
   std::size_t add_block(std::string_view key, const Layout& layout, bool box = false);
+  /// Blocks that fill that frame. If all are empty, there need be none.
+  void add_sharers(const Sharers& sharers, std::size_t frame);
   /// The frame lies in the segment that will be added next.
   std::size_t add_frame(std::uint32_t offset, std::uint32_t stored);
   void add_segment(const format::SegmentRef& segment) { segments_.push_back(segment); }
@@ -52,12 +55,15 @@ class KeyList {
 
  private:
   struct Block {
-    std::size_t key_offset = 0;
-    std::size_t first_stretch = 0;
-    std::uint32_t key_length = 0;
-    std::uint32_t layout = 0;
-    std::uint32_t stretches = 0;
-    bool box = false;
+    const char* key = nullptr;
+    std::uint32_t first = 0;  ///< Its first stretch, or the frame that it shares.
+    std::uint32_t count = 0;  ///< Of its stretches, or of the bytes before it in that frame.
+    std::uint32_t layout : 31 = 0;
+    std::uint32_t box : 1 = 0;
+    std::uint16_t key_length = 0;
+    std::uint16_t shared_bytes = 0;  ///< 0 unless it shares a frame.
+
+    std::uint32_t stretches() const { return shared_bytes > 0 ? 1 : count; }
   };
   struct Frame {
     std::uint32_t segment, offset, stored;
@@ -67,12 +73,23 @@ class KeyList {
     std::uint32_t frames, skip, length, frame_bytes;
   };
 
-  std::string_view key_of(const Block& block) const;
+  /// Of the blocks, or of the boxes: how many have come, and how many of the first in the order of their
+  /// keys.
+  struct Arrivals {
+    std::size_t all = 0, ordered = 0;
+    std::string_view last;
+  };
+
+  static std::string_view key_of(const Block& block) { return {block.key, block.key_length}; }
+  std::uint32_t number_of(const Layout& layout);
+  void add(const Block& block);
+  Stretch stretch_of(const Block& block, std::size_t number) const;
   std::vector<const Block*> in_order(bool boxes) const;
   /// It reuses the extent's memory.
   void describe_stretch(const Stretch& stretch, format::Extent& extent) const;
 
-  std::string keys_;
+  std::deque<std::string> keys_;
+  std::array<Arrivals, 2> arrivals_;
   std::vector<std::string> layouts_;  ///< Encoded.
   std::map<std::tuple<Type, std::vector<std::uint64_t>, std::string>, std::uint32_t, std::less<>>
       layout_numbers_;

@@ -14,8 +14,6 @@ namespace cairn::client {
 /// A segment refers to a frame of this size that will not shrink, and copies a smaller one. So a piece this
 /// large must not share its buffer with others, which the segment would keep alive.
 constexpr std::size_t least_uncopied_bytes = 32 * KiB;
-/// A smaller block compresses too poorly alone.
-constexpr std::size_t own_frame_bytes = 4 * KiB;
 /// In a block that will not shrink, the look for repeats costs as much as the checksum. So it skips frames.
 constexpr std::size_t frames_per_full_look = 8;
 
@@ -35,6 +33,7 @@ struct Piece {
   std::size_t part = 0;  ///< The packer's number, if it starts a part of a log and no block.
   /// Set if the bytes are a whole block in the program's memory: its digest at the put. See Loans.
   std::optional<Uint128> lent;
+  std::shared_ptr<const Sharers> sharers;  ///< If set, it is their frame, and has only the bytes besides.
 
   std::size_t size() const { return codec ? raw_bytes : bytes.size(); }
 };
@@ -48,24 +47,12 @@ class Packer {
   KeyList& finish();
 
  private:
-  struct Sharer {
-    std::size_t block;
-    std::uint32_t skip, length;
-  };
-
-  /// Small blocks that share a frame.
-  struct Shared {
-    std::vector<std::byte> bytes;
-    Type type = Type::bytes;
-    std::vector<Sharer> sharers;
-  };
-
-  /// A frame that is yet to be compressed. It is a part of `block`, unless it is `shared`.
+  /// A frame that is yet to be compressed. It is a part of `block`, unless it has `sharers`.
   struct Waiting {
     Buffer raw;
     format::FrameHint hint;
     std::size_t block = 0;
-    Shared shared;
+    std::shared_ptr<const Sharers> sharers;
     std::optional<std::size_t> in_group;  ///< Where it starts, if it is a part of the group.
     bool of_found_array = false;          ///< Its buffer is too large for a segment to keep alive.
     std::size_t place = 0;                ///< In the scratch memory.
@@ -114,8 +101,8 @@ class Packer {
   void flush_group();
   void add_wide(std::span<const format::WideFrame> frames);
   void add_packed(const Piece& piece);
-  void share_frame(const Piece& piece);
-  void flush_shared();
+  void add_shared(Buffer bytes, std::shared_ptr<const Sharers> sharers);
+  void flush_borrowed();
   void add_frame(Waiting frame);
   /// Has the crew compress the waiting frames, of one block or of many, at once.
   void flush_waiting();
@@ -147,7 +134,7 @@ class Packer {
   LogCutter cutter_;
   LogBlocks log_blocks_;  ///< Empty unless the pieces that come are a log's.
 
-  Shared shared_;
+  SmallBlocks borrowed_;  ///< All others share their frames from the put on.
   Neighbours neighbours_;
   std::optional<Group> group_;
 };

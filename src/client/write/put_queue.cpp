@@ -47,7 +47,7 @@ void copy_out(ByteView from, ByteSpan into) {
   if (into.size() >= least_uncopied_bytes) {
     copy_far(from, into.data());
   } else {
-    std::ranges::copy(from, into.data());
+    std::copy_n(from.data(), from.size(), into.data());
   }
 }
 
@@ -87,6 +87,8 @@ void PutQueue::check(std::string_view key, const Layout& layout, std::optional<s
 
 template <class Fill>
 void PutQueue::add_copy(Piece piece, std::size_t total, const Fill& fill) {
+  if (!piece.key.empty() && !piece.logged && total < own_frame_bytes)
+    return fill(0, room_to_share(piece.key, piece.layout, piece.box, total));
   const std::size_t frame = format::plan_frames(piece.layout).frame_bytes;
   std::size_t done = 0;
   do {
@@ -96,6 +98,19 @@ void PutQueue::add_copy(Piece piece, std::size_t total, const Fill& fill) {
     piece.whole = piece.bytes.size() == total;
     add(std::exchange(piece, {}));
   } while (done < total);
+}
+
+ByteSpan PutQueue::room_to_share(std::string_view key, const Layout& layout, bool box, std::size_t bytes) {
+  check_stop(stop_);
+  if (small_.full()) add_shared();
+  if (bytes > 0) charge(bytes);
+  return small_.add(key, layout, box, bytes);
+}
+
+void PutQueue::add_shared() {
+  auto [bytes, sharers] = small_.take();
+  open_bytes_ += sharers->keys.size();
+  add({.bytes = std::move(bytes), .sharers = std::move(sharers)});
 }
 
 void PutQueue::pack(Piece& piece, ByteView raw, bool whole) {
@@ -148,10 +163,7 @@ void PutQueue::copy_dense(Piece piece, ByteView bytes) {
 
 void PutQueue::copy(std::string_view key, ByteView bytes, const Layout& layout) {
   if (bytes.size() >= own_frame_bytes) return copy_dense({std::string(key), layout}, bytes);
-  // There may be millions, so a piece is moved only once.
-  Piece piece{std::string(key), layout, room(bytes.size()), true};
-  std::ranges::copy(bytes, piece.bytes.data());
-  add(std::move(piece));
+  copy_out(bytes, room_to_share(key, layout, false, bytes.size()));
 }
 
 void PutQueue::copy_logged(std::string_view key, ByteView bytes, std::vector<std::uint32_t> bounds) {
@@ -234,8 +246,6 @@ void PutQueue::charge(std::size_t bytes) {
 void PutQueue::add(Piece&& piece) {
   if (!piece.lent && !piece.bytes.empty()) open_.copies.push_back(open_.pieces.size());
   open_bytes_ += piece.bytes.size();
-  // A batch that has a few is likely to fill.
-  if (open_.pieces.size() == batch_pieces / 16) open_.pieces.reserve(batch_pieces);
   open_.pieces.push_back(std::move(piece));
   if (open_bytes_ >= batch_bytes_ || open_.pieces.size() >= batch_pieces) hand_over();
 }
@@ -248,11 +258,13 @@ void PutQueue::hand_over() {
 }
 
 void PutQueue::close() {
+  if (!small_.empty()) add_shared();
   hand_over();
   spool_.close();
   // A program may keep the commit's handle for as long as it runs.
   encoders_.clear();
   scratch_ = streamed_ = {};
+  small_ = {};
 }
 
 Piece unpacked(Piece piece) {

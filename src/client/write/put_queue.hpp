@@ -44,6 +44,9 @@ class PutQueue {
   /// Adds a block that starts with `piece`. `fill(offset, into)` copies a part of its `total` bytes.
   template <class Fill>
   void add_copy(Piece piece, std::size_t total, const Fill& fill);
+  /// The place for a whole block of less than `own_frame_bytes`.
+  ByteSpan room_to_share(std::string_view key, const Layout& layout, bool box, std::size_t bytes);
+  void add_shared();
   void copy_dense(Piece piece, ByteView bytes);
   /// Adds the block's next frames, compressed.
   void pack(Piece& piece, ByteView raw, bool whole);
@@ -63,6 +66,7 @@ class PutQueue {
 
   Buffer streamed_;  ///< For a source to fill. Only a full one is handed on.
   Batch open_;
+  SmallBlocks small_;
   Buffer shared_;  ///< By the batch's small pieces.
   std::size_t shared_used_ = 0;
   std::size_t charged_ = 0;

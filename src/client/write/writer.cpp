@@ -161,7 +161,9 @@ Status Writer::outcome() const {
 
 WriteStats Writer::stats() const {
   const std::lock_guard lock(mutex_);
-  return stats_;
+  WriteStats stats = stats_;
+  stats.bytes = put_bytes_;
+  return stats;
 }
 
 bool Writer::unawaited() const {

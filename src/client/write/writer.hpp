@@ -131,6 +131,7 @@ class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are f
   std::optional<Reuse> reuse_;
   DeviceCopy device_;
   std::atomic<std::uint64_t> announced_ = 0;
+  std::atomic<std::uint64_t> put_bytes_ = 0;
   std::atomic<bool> committing_ = false;
   std::atomic<bool> in_background_;  ///< A guess, until commit is called.
   std::atomic<bool> borrows_ = false;

@@ -162,7 +162,7 @@ DeviceCopy Writer::set_device(DeviceCopy copy) {
 
 // Puts that compress by themselves are judged by how soon they return, and take no turn.
 void Writer::await_host_turn(std::uint64_t bytes) {
-  if (spools_ || asked_host_turn_ || stats().bytes + bytes < limits::frame_bytes) return;
+  if (spools_ || asked_host_turn_ || put_bytes_ + bytes < limits::frame_bytes) return;
   asked_host_turn_ = true;
   if (me_.ranks <= HostTurn::at_once(HostTurn::Work::packing)) return;
   HostTurn turn(context_.session.network, HostTurn::Work::packing, txn_, [this] {
@@ -183,8 +183,8 @@ void Writer::end_host_turn() {
 
 void Writer::count_put(std::uint64_t bytes) {
   ++gauge_->progress;
-  const std::lock_guard lock(mutex_);
-  stats_.bytes += bytes;
+  // Only one thread puts, and a locked addition would take a fifth of a small put.
+  put_bytes_.store(put_bytes_.load(std::memory_order_relaxed) + bytes, std::memory_order_relaxed);
 }
 
 void Writer::put_stream(std::string_view key, const PutQueue::Source& source, const Layout& layout) {

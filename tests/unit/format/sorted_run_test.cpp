@@ -27,13 +27,14 @@ std::string run_of(const Entries& entries) {
 }
 
 TEST(SortedRun, KeepsItsStoredForm) {
-  const Entries entries{{"", "e"}, {"ab", "1"}, {"ab", ""}, {"ac", "22"}};
+  const Entries entries{{"", "e"}, {"ab", "1"}, {"ab", ""}, {"ac", "2ab3"}, {"ad", "2c3"}};
   const std::string stored =
-      "01"
-      "00000165"
-      "000261620131"
-      "020000"
-      "010163023232";
+      "02"
+      "000000000165"
+      "0002616200000131"
+      "0200000000"
+      "01016300000432616233"
+      "01016401010163";
   EXPECT_EQ(hex(run_of(entries)), stored);
   EXPECT_EQ(drain(*read_run(unhex(stored))), entries);
   EXPECT_EQ(run_of({}), "");
@@ -81,7 +82,7 @@ TEST(SortedRun, DamageNeverGivesKeysOutOfOrder) {
   EXPECT_GT(caught, 1000);
 }
 
-TEST(SortedRun, ANewerFormatIsRefused) { EXPECT_THROW(read_run(unhex("02000000"))->next(), Refused); }
+TEST(SortedRun, ANewerFormatIsRefused) { EXPECT_THROW(read_run(unhex("03000000"))->next(), Refused); }
 
 }  // namespace
 }  // namespace cairn::format
