@@ -87,6 +87,15 @@ class IndexReader {
   std::optional<std::string_view> find(std::string_view key, Finger& finger) const;
   /// Hints at the pages below the root, unless there are more than `most_pages`.
   void expect_lookups(std::size_t most_pages) const;
+  /// The leaf for number `next` of some sorted keys, and the number of the first key beyond it. Empty if the
+  /// root is the only leaf.
+  std::optional<std::pair<FrameRef, std::size_t>> leaf_of(const KeyAt& key_at, std::size_t next,
+                                                          std::size_t count) const;
+  /// Follows no link, which might lead to another's data. Throws Invalid if the page has some.
+  std::optional<std::string> find_in_leaf(const FrameRef& leaf, std::string_view key) const;
+  void expect(std::span<const FrameRef> pages) const {
+    if (hint_) hint_(pages);
+  }
   /// Hints at the leaves of sorted keys, from number `next` on. Returns the number of the key before whose
   /// lookup to call it again.
   std::size_t expect_keys(const KeyAt& key_at, std::size_t next, std::size_t count) const;

@@ -238,21 +238,35 @@ void IndexReader::expect_lookups(std::size_t most_pages) const {
   hint_(pages);
 }
 
+std::optional<std::pair<FrameRef, std::size_t>> IndexReader::leaf_of(const KeyAt& key_at, std::size_t next,
+                                                                     std::size_t count) const {
+  const std::string key = key_at(next);
+  Visit parent = open_root(source_, root_, key);
+  if (parent.page->height() == 0) return std::nullopt;
+  while (decode_child(parent.at.value()).height > 0) parent = open_child(source_, parent, key);
+  const FrameRef leaf = decode_child(parent.at.value()).page;
+  const auto end = parent.at.next() ? std::string(parent.at.key()) : parent.end;
+  if (!end) return std::pair(leaf, count);
+  const auto rest = std::views::iota(next + 1, count);
+  return std::pair(leaf, next + 1 + (std::ranges::lower_bound(rest, *end, {}, key_at) - rest.begin()));
+}
+
+std::optional<std::string> IndexReader::find_in_leaf(const FrameRef& leaf, std::string_view key) const {
+  const Visit visit = open_root(source_, leaf, key);
+  if (visit.page->height() > 0) fail(Errc::invalid, "that page of an index is no leaf");
+  return visit.at.key() == key ? std::optional<std::string>(visit.at.value()) : std::nullopt;
+}
+
 std::size_t IndexReader::expect_keys(const KeyAt& key_at, std::size_t next, std::size_t count) const {
   constexpr std::size_t renewed_after_pages = 32;
   std::vector<FrameRef> pages;
   std::size_t again = count;
   while (hint_ && next < count && pages.size() < many_pages_ahead) {
     if (pages.size() == renewed_after_pages) again = next;
-    const std::string key = key_at(next);
-    Visit parent = open_root(source_, root_, key);
-    if (parent.page->height() == 0) break;
-    while (decode_child(parent.at.value()).height > 0) parent = open_child(source_, parent, key);
-    pages.push_back(decode_child(parent.at.value()).page);
-    const auto end = parent.at.next() ? std::string(parent.at.key()) : parent.end;
-    if (!end) break;
-    const auto rest = std::views::iota(next + 1, count);
-    next += 1 + (std::ranges::lower_bound(rest, *end, {}, key_at) - rest.begin());
+    const auto leaf = leaf_of(key_at, next, count);
+    if (!leaf) break;
+    pages.push_back(leaf->first);
+    next = leaf->second;
   }
   if (pages.size() > 1) hint_(pages);
   return again;

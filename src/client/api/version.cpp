@@ -82,7 +82,7 @@ std::optional<BlockInfo> Version::stat(std::string_view key) const {
 std::vector<std::optional<BlockInfo>> Version::stat_many(const std::vector<std::string>& keys) const {
   std::vector<std::optional<BlockInfo>> blocks(keys.size());
   const auto key_of = [&](std::size_t i) { return std::string_view(keys[i]); };
-  client::visit_in_key_order(reader_->index(), keys.size(), key_of,
+  client::visit_in_key_order(reader_->index(), client::in_key_order(keys.size(), key_of), key_of,
                              [&](std::size_t i) { blocks[i] = stat(keys[i]); });
   return blocks;
 }

@@ -86,6 +86,21 @@ struct ReadParts {
   std::vector<Part> parts;
 };
 
+/// Has a node look up keys in leaves of one index. It sends the values of the first few or of all, each empty
+/// if the leaf lacks the key, as an encoded list followed by its parts_checksum. With no bytes, it declines.
+struct FindEntries {
+  static constexpr std::uint16_t type = 57;
+  using Reply = Buffer;
+  static constexpr std::size_t most_leaves = 1024;
+  static constexpr std::size_t most_bytes = 256 * KiB;  ///< Of keys, and of values, but for the last.
+  static constexpr Millis life = 2s;                    ///< Then the reader fetches the leaves.
+  struct Leaf {
+    format::FrameRef page;
+    std::vector<std::string> keys;
+  };
+  std::vector<Leaf> leaves;
+};
+
 /// Reads whole frames through a node's memory, for index pages, and evicted bytes that many ranks want.
 struct ReadShared {
   static constexpr std::uint16_t type = 13;

@@ -21,7 +21,7 @@ std::shared_ptr<const GuessedBlocks> read_guessed(std::vector<std::string> keys,
   blocks.resize(keys.size());
   format::IndexReader::Finger finger{.guesses = keys.front() < keys.back()};
   const auto key_of = [&](std::size_t i) { return std::string_view(keys[i]); };
-  visit_in_key_order(index, keys.size(), key_of, [&](std::size_t i) {
+  visit_in_key_order(index, in_key_order(keys.size(), key_of), key_of, [&](std::size_t i) {
     blocks[i].entry = index.find(format::block_key(keys[i]), finger).value_or("");
   });
 

@@ -25,6 +25,13 @@ TxnId txn_in(const VerifyLog& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const VerifyShards& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const StageSegment& request) { return request.segment.id.pack.txn; }
 TxnId txn_in(const Evict& request) { return request.txn; }
+TxnId txn_in(const FindEntries& request) {
+  const auto txn = [](const FindEntries::Leaf& leaf) { return leaf.page.segment.id.pack.txn; };
+  if (request.leaves.empty() ||
+      std::ranges::adjacent_find(request.leaves, std::not_equal_to(), txn) != request.leaves.end())
+    fail(Errc::invalid, "the leaves to look in must be of one transaction");
+  return txn(request.leaves.front());
+}
 TxnId txn_in(const FindShards& request) {
   const auto txn = [](const format::ShardId& id) { return id.segment.pack.txn; };
   if (request.shards.empty() ||
@@ -62,6 +69,8 @@ RequiredAccess demand_of(std::uint16_t type) {
       return {Access::read, txn_of<ReadArchived>};
     case ReadParts::type:
       return {Access::read, txn_of<ReadParts>};
+    case FindEntries::type:
+      return {Access::read, txn_of<FindEntries>};
     case ReadShared::type:
       return {Access::read, txn_of<ReadShared>};
     case VerifyArchived::type:

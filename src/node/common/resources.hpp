@@ -27,18 +27,19 @@ struct MemoryPlan {
   std::size_t small_reads = 2 * unit;
   std::size_t background = 8 * unit;  ///< Packs being drained and segments being repaired.
   std::size_t pack_checks = unit;
-  std::size_t archive_fetches = 18 * unit;  ///< Segments on their way from the archive to the disk.
+  std::size_t archive_fetches = 17 * unit;  ///< Segments on their way from the archive to the disk.
   std::size_t archive_cache = 4 * unit;
   std::size_t shared_cache = 2 * unit;
   std::size_t common_reads = 3 * unit;
   std::size_t index_pages = 2 * unit;
+  std::size_t found_pages = unit;  ///< In which readers have had keys looked up.
   std::size_t shelved_keys = 2 * unit;
   std::size_t merging_keys = 2 * unit;
 
   constexpr std::size_t sum() const {
     return incoming_shards + message_heads + handshakes + listings + bulk_reads + small_reads + background +
            pack_checks + archive_fetches + archive_cache + shared_cache + common_reads + index_pages +
-           shelved_keys + merging_keys;
+           found_pages + shelved_keys + merging_keys;
   }
 };
 static_assert(MemoryPlan{GiB}.sum() == GiB, "the shares add up to the budget");

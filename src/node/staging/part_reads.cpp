@@ -45,7 +45,7 @@ Buffer cut_parts(const ReadParts& request, const Buffer& frames) {
 }  // namespace
 
 PartReads::PartReads(Resources& node, ShardService& shards, ReadEvicted read_evicted, net::Router& router)
-    : node_(node), shards_(shards) {
+    : node_(node), shards_(shards), entries_(node, router) {
   router.on_call<ReadParts>(
       [this, read_evicted = std::move(read_evicted)](ReadParts given, const net::Call<ReadParts>& call) {
         const auto request = std::make_shared<const ReadParts>(std::move(given));
@@ -63,6 +63,7 @@ PartReads::PartReads(Resources& node, ShardService& shards, ReadEvicted read_evi
 }
 
 void PartReads::stop() {
+  entries_.stop();
   for (Pool* pool : {&small_ends_, &bulk_ends_, &small_cuts_, &bulk_cuts_}) pool->stop();
 }
 

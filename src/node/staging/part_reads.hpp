@@ -2,6 +2,7 @@
 #pragma once
 
 #include "node/shards/shard_service.hpp"
+#include "node/staging/entry_finder.hpp"
 
 namespace cairn::node {
 
@@ -22,6 +23,7 @@ class PartReads {
 
   Resources& node_;
   ShardService& shards_;
+  EntryFinder entries_;
   HotSpots hot_;
   Pool small_cuts_{2};
   Pool bulk_cuts_{usable_cores()};

@@ -128,6 +128,10 @@ TEST_F(Scoped, NamingAnotherRunsSegmentReachesNoBytes) {
   EXPECT_THAT(reads(owner, other.segment), testing::Each(Errc::ok));  // So the caches have it too.
   EXPECT_THAT(reads(writer, own.segment), testing::Each(Errc::ok));
   EXPECT_THAT(reads(writer, other.segment), testing::Each(Errc::refused));
+  const FindEntries::Leaf own_leaf{own.record.root, {"a"}}, other_leaf{other.record.root, {"a"}};
+  EXPECT_EQ(call(writer, FindEntries{{own_leaf}}).code(), Errc::ok);
+  EXPECT_EQ(call(writer, FindEntries{{other_leaf}}).code(), Errc::refused);
+  EXPECT_EQ(call(writer, FindEntries{{own_leaf, other_leaf}}).code(), Errc::invalid);
   EXPECT_EQ(call(writer, Evict{other.record.txn}).code(), Errc::refused);
 
   format::SegmentId fresh = other.segment.id;
