@@ -1,8 +1,9 @@
 #!/usr/bin/python3
 """Times saving and reading through every interface, and prints each one's ratio to the C++ library.
 
-It needs `make all`, gfortran, xarray, mpirun and FUSE. Every round has new data and a new cluster with TLS, the
-interfaces take turns, and all that is read is checked. See journal/every-interface.md.
+It needs `make all`, gfortran, xarray, mpirun and FUSE. Every turn has a new cluster with TLS, and every
+round new data. The interfaces take turns, and all that is read is checked.
+See journal/every-interface.md.
 
 Each language has a program `cases RUN DATA BLOCKS NZ NY NX`, which prints lines of "CASE SECONDS".
 """
@@ -118,8 +119,8 @@ class Bench:
 
     def unchanged(self, mode: str, side: int) -> None:
         def launch(*words: object, steps: int) -> list[str]:
-            return self.run("bash", "-c", f'. {HERE}/../../tests/installed/mpi.bash; cd job; launch 4 "$@"', "-",
-                            *words, SIDE=str(side), STEPS=str(steps)).splitlines()
+            script = f'. {HERE}/../../tests/installed/mpi.bash; cd job; launch 4 "$@"'
+            return self.run("bash", "-c", script, "-", *words, SIDE=str(side), STEPS=str(steps)).splitlines()
 
         (self.work / "job").mkdir()
         capture = ["cairn", "exec", "run", "--match", "chk*", "--end", "chk*", "--self-contained", "--"]
@@ -175,7 +176,7 @@ def main() -> None:
     parser.add_argument("--parts", nargs="+", choices=parts, default=parts)
     parser.add_argument("--tree", type=Path, default=HERE.parents[1], help="the source, with its build")
     parser.add_argument("--rounds", type=int, default=3)
-    parser.add_argument("--folder", default="/dev/shm", help="for data and clusters; a disk would hide overhead")
+    parser.add_argument("--folder", default="/dev/shm", help="for all data; a disk would hide overhead")
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.folder) as work:
         bench = Bench(options.tree.resolve(), Path(work))
