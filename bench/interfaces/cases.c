@@ -1,4 +1,4 @@
-// The cases of compare.py in C.
+// The cases of ratios.py in C.
 #include <cairn/cairn.h>
 
 #include <stdio.h>

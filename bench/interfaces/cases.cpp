@@ -1,4 +1,4 @@
-// The cases of compare.py in C++, which the other interfaces are measured against.
+// The cases of ratios.py in C++, which the other interfaces are measured against.
 #include <cairn/cairn.hpp>
 
 #include <algorithm>

@@ -1,4 +1,4 @@
-! The cases of compare.py in Fortran.
+! The cases of ratios.py in Fortran.
 program cases
   use, intrinsic :: iso_fortran_env
   use cairn

@@ -1,4 +1,4 @@
-"""The cases of compare.py in Python. The blocks are arrays before the clock starts, as in a program."""
+"""The cases of ratios.py in Python. The blocks are arrays before the clock starts, as in a program."""
 
 import sys
 import time
