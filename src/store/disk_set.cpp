@@ -364,6 +364,20 @@ std::set<TxnId> DiskSet::next_evicted(std::uint64_t bytes, std::size_t most) con
   return txns;
 }
 
+std::optional<format::Reach> DiskSet::reach_of_next(TxnId txn, std::uint64_t pinned_bytes,
+                                                    double least) const {
+  const auto all = static_cast<double>(room().value_or(Room{}).capacity_bytes + 1);
+  format::Reach reach;
+  for (const auto& disk : disks_) {
+    const double share = static_cast<double>(disk->room().value_or(Room{}).capacity_bytes) / all;
+    const auto own = disk->reach_of_next(
+        txn, static_cast<std::uint64_t>(share * static_cast<double>(pinned_bytes)), least);
+    if (!own) return std::nullopt;
+    reach.add(*own);
+  }
+  return reach;
+}
+
 // Each disk gets the share that put_on will give it.
 std::set<TxnId> DiskSet::make_room(std::uint64_t free_bytes, const std::set<TxnId>& cleared,
                                    const std::set<TxnId>& spared) {

@@ -46,6 +46,7 @@ class DiskSet {
   void guard_evictions(const EvictionCheck& may_evict);
   void resume_puts();
   std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
+  std::optional<format::Reach> reach_of_next(TxnId txn, std::uint64_t pinned_bytes, double least) const;
   std::set<TxnId> make_room(std::uint64_t free_bytes, const std::set<TxnId>& cleared,
                             const std::set<TxnId>& spared);
   void drop(TxnId txn);

@@ -37,6 +37,12 @@ struct File : std::enable_shared_from_this<File> {
   bool partly_read = false;  ///< Its scan met a read error, so it may have records beyond its entries.
   bool retired = false;      ///< It has left the holdings, and is to be deleted.
   bool deleted = false;
+
+  std::optional<format::Reach> reach() const {
+    format::Reach reach;
+    for (const Entry& entry : entries) reach.add(entry.id(name.txn).segment);
+    return partly_read ? std::nullopt : std::optional(reach);
+  }
 };
 
 /// One shard's place.

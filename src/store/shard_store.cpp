@@ -163,7 +163,7 @@ void ShardStore::evict_last(const std::map<TxnId, bool>& txns) {
 
 void ShardStore::guard_evictions(EvictionCheck may_evict) {
   const Guard guard(impl_->state);
-  impl_->state.may_evict = std::move(may_evict);
+  impl_->state.eviction_check = std::move(may_evict);
 }
 
 void ShardStore::resume_puts() {
@@ -177,6 +177,25 @@ std::set<TxnId> ShardStore::next_evicted(std::uint64_t bytes, std::size_t most) 
   const Holdings::Line line = holdings.line_for(impl_->state.capacity_bytes() / 16 + bytes, most);
   // Those behind may be passed over as well, and a put should wait for all their looks at once.
   return line.passes ? holdings.line_for(UINT64_MAX, most).txns : line.txns;
+}
+
+std::optional<format::Reach> ShardStore::reach_of_next(TxnId txn, std::uint64_t pinned_bytes,
+                                                       double least) const {
+  const Guard guard(impl_->state);
+  const Holdings& holdings = impl_->state.holdings;
+  const auto capacity = static_cast<double>(impl_->state.capacity_bytes());
+  const std::uint64_t evictable = holdings.used_bytes() - holdings.leaving_bytes() - holdings.pinned_bytes();
+  double left = std::max(static_cast<double>(evictable + pinned_bytes) - capacity, least * capacity);
+  format::Reach reach;
+  // Its shards come first, and its staged copies may go at any turn.
+  for (const File* file : holdings.files_of(txn)) {
+    if (left <= 0 && !file->name.staged) continue;
+    const std::optional<format::Reach> own = file->reach();
+    if (!own) return std::nullopt;
+    reach.add(*own);
+    left -= static_cast<double>(file->charge);
+  }
+  return reach;
 }
 
 std::set<TxnId> ShardStore::make_room(std::uint64_t free_bytes, const std::set<TxnId>& cleared,

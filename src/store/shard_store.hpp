@@ -10,6 +10,7 @@
 
 #include "base/priority.hpp"
 #include "base/result.hpp"
+#include "format/reach.hpp"
 #include "format/shard.hpp"
 
 namespace cairn::store {
@@ -58,8 +59,10 @@ enum class Eviction : std::uint8_t {
   waits,       ///< A put that needs it waits for resume_puts.
   unanswered,  ///< Nobody can be asked, so a put that needs it fails with Unavailable.
 };
+/// Gives what a file may hold, or nothing if that is not known.
+using FileReach = std::function<std::optional<format::Reach>()>;
 /// Gets the transaction that is to lose a file.
-using EvictionCheck = std::function<Eviction(TxnId)>;
+using EvictionCheck = std::function<Eviction(TxnId, const FileReach&)>;
 
 /// Safe on many threads. No method but the constructor, drop and the destructor waits for the disk.
 /// Callbacks run on the store's threads or the caller's, with no lock held, and must not block.
@@ -128,6 +131,9 @@ class ShardStore {
   /// At most that many that are likely to be evicted next, within a sixteenth of the capacity and those
   /// bytes. It looks further while it passes some over, and adds some of those.
   std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
+  /// What those of its files hold that must go for so many bytes to be pinned, and for at least that part of
+  /// the capacity. Empty if that is not known.
+  std::optional<format::Reach> reach_of_next(TxnId txn, std::uint64_t pinned_bytes, double least) const;
   /// Evicts the `cleared` among the files that would have to go for that many bytes to be free. Returns the
   /// transactions to ask about for the rest, or none if there is the room.
   std::set<TxnId> make_room(std::uint64_t free_bytes, const std::set<TxnId>& cleared,

@@ -45,13 +45,16 @@ struct State {
   /// See ShardStore::on_wholly_evicted. It may be null.
   std::function<void(TxnId)> wholly_evicted;
   /// See ShardStore::guard_evictions.
-  EvictionCheck may_evict = [](TxnId) { return Eviction::cleared; };
+  EvictionCheck eviction_check = [](TxnId, const FileReach&) { return Eviction::cleared; };
   /// Run, and destroyed, when the Guard has let go of the lock.
   std::vector<std::function<void()>> deferred;
   std::vector<WorkPool*> to_wake;  ///< See post.
 
   std::uint64_t capacity_bytes() const { return std::min(options.capacity_bytes, ceiling_bytes); }
   /// Refuses every put from now on. The first cause is the one kept.
+  Eviction may_evict(const File& file) const {
+    return eviction_check(file.name.txn, [&file] { return file.reach(); });
+  }
   void fail_disk(const std::string& cause);
   /// Queues the job. The Guard wakes a thread for it, as that takes longer than all else under the lock.
   void post(WorkPool& pool, Priority priority, std::function<void()> job);

@@ -45,7 +45,7 @@ void keep_space_free(State& state, Janitor& janitor) {
   const Guard guard(state);
   while (free_bytes + state.holdings.leaving_bytes() < state.tuning.kept_free_bytes) {
     File* victim = state.holdings.victim({});
-    if (victim == nullptr || state.may_evict(victim->name.txn) != Eviction::cleared) return;
+    if (victim == nullptr || state.may_evict(*victim) != Eviction::cleared) return;
     if (victim->busy) return janitor.close(*victim);
     janitor.evict(*victim);
   }

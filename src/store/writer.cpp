@@ -126,7 +126,7 @@ File* Writer::file_to_recycle(const Put& put) const {
   File* victim = holdings.victim(put.header.id);
   const std::uint64_t least = std::max(file_bytes / 2, growth(nullptr, put.bytes(), 1));
   if (victim == nullptr || victim->busy || victim->charge < least) return nullptr;
-  return state_.may_evict(victim->name.txn) == Eviction::cleared ? victim : nullptr;
+  return state_.may_evict(*victim) == Eviction::cleared ? victim : nullptr;
 }
 
 /// An open file that can take the put now, or null for a new one. Closes those that are too full.
@@ -164,7 +164,7 @@ bool Writer::evict_for(Put& put, std::uint64_t bytes) {
     }
     return false;
   }
-  const Eviction eviction = state_.may_evict(victim->name.txn);
+  const Eviction eviction = state_.may_evict(*victim);
   if (eviction == Eviction::waits) {
     if (holdings.is_last(victim->name.txn)) refuse_staged();
     return put.settled();

@@ -22,6 +22,33 @@ def test_a_restart_point_is_read_back_before_writers_evict_it(cluster: Cluster) 
     check_alone(cluster, 1, 16 * MiB)
 
 
+def damage_at(cluster: Cluster, offset: int) -> None:
+    with largest(packs(cluster)).open("r+b") as pack:
+        pack.seek(offset)
+        pack.write(bytes(4096))
+
+
+def test_only_the_part_that_goes_is_read_and_the_rest_can_still_mend_its_pack(cluster: Cluster) -> None:
+    size = 34 * MiB
+    put_persisted(cluster, 1, size)
+    damage_at(cluster, 31 * MiB)
+    put(cluster, "other", 1, size)
+    assert 0 < cluster.set_archive("rate=0")["bytes_read"] < 30 * MiB
+    cluster.run("verify", "r", 1, code=1)
+    cluster.run("persist", "r", 1)
+    check_alone(cluster, 1, size)
+
+
+@pytest.mark.parametrize("offset", [MiB, 13 * MiB, 21 * MiB, 31 * MiB])
+def test_a_writer_that_needs_more_than_was_read_has_that_read_too(cluster: Cluster, offset: int) -> None:
+    put_persisted(cluster, 1, 34 * MiB)
+    damage_at(cluster, offset)
+    put(cluster, "other", 1, 57 * MiB)
+    if cluster.run("verify", "r", 1, code=None).code != 0:  # Its last few segments need not have gone.
+        cluster.run("persist", "r", 1)
+    check_alone(cluster, 1, 34 * MiB)
+
+
 def test_stage_waits_for_a_slow_read_back(cluster: Cluster) -> None:
     put_cold(cluster, "cold", 1, 20 * MiB)
     put_persisted(cluster, 1, 56 * MiB)

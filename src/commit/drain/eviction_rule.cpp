@@ -87,7 +87,7 @@ bool EvictionRule::is_slow(const Evidence::Row& read) const {
   return read.check && state_.now - read.began > slow_after;
 }
 
-void EvictionRule::clear(TxnId txn, RestartNeed reached, Answer& answer) {
+void EvictionRule::clear(TxnId txn, const format::Reach* part, RestartNeed reached, Answer& answer) {
   if (audit_.keeps(txn)) return void(answer.cleared[txn] = 0ms);
   if (const auto read = audit_.reread(txn); !read || !read->ok()) return void(answer.stuck.insert(txn));
   std::optional<Millis> lease;
@@ -97,21 +97,24 @@ void EvictionRule::clear(TxnId txn, RestartNeed reached, Answer& answer) {
     if (left == 0ms && evidence_.row(look).stuck) answer.stuck.insert(txn);
   }
   Millis time = lease.value_or(plain_lease);
+  bool in_part = false;
   const Evidence::Question read{Kind::read_back, txn};
   if (const RestartNeed needed = need(txn); needed == RestartNeed::none) {
     evidence_.forget(read);
   } else {
-    const bool asks =
-        needed <= reached || evidence_.row(read).check || evidence_.row(read).good_until > state_.now;
-    time = std::min(time, asks ? evidence_.ask(read) : 0ms);
+    const bool asks = needed <= reached || evidence_.row(read).check;
+    const Millis read_for = asks ? evidence_.ask(read, part) : evidence_.left(read, part);
+    time = std::min(time, read_for);
     if (needed <= reached) awaited_[txn].last = state_.now;
+    in_part = evidence_.row(read).part.has_value();
     if (is_slow(evidence_.row(read))) answer.stuck.insert(txn);
   }
-  if (time > 0ms) answer.cleared[txn] = time;
+  if (time > 0ms) (in_part ? answer.parts_cleared : answer.cleared)[txn] = time;
 }
 
 Answer EvictionRule::clear(const query::MayEvict& query, const OpenVersions& versions) {
   Answer answer{.free_bytes = room_ahead_.free_bytes(state_, versions)};
+  answer.writers_bytes = room_ahead_.writers_bytes();
   answer.spared = room_ahead_.spared();
   answer.restarting = room_ahead_.restarting();
   std::vector<TxnId> txns = query.txns;
@@ -122,9 +125,12 @@ Answer EvictionRule::clear(const query::MayEvict& query, const OpenVersions& ver
   RestartNeed reached = RestartNeed::none;
   for (const TxnId txn : txns) reached = std::max(reached, need(txn));
   txns.insert(txns.end(), query.soon.begin(), query.soon.end());
-  for (const TxnId txn : txns) clear(txn, reached, answer);
+  for (const TxnId txn : txns) {
+    const auto part = query.parts.find(txn);
+    clear(txn, part != query.parts.end() ? &part->second : nullptr, reached, answer);
+  }
   for (const auto& [txn, read] : awaited_) {
-    if (read.owed && !evidence_.row({Kind::read_back, txn}).check) answer.owed.insert(txn);
+    if (read.owed && evidence_.row({Kind::read_back, txn}).good_until > 0ms) answer.owed.insert(txn);
   }
   return answer;
 }

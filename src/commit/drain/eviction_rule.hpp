@@ -40,7 +40,7 @@ class EvictionRule {
   /// Unlike may_serve_restart, it takes for a base any version that may be one.
   RestartNeed need(TxnId txn) const;
   /// Only the restart needs that the line has `reached` are read back.
-  void clear(TxnId txn, RestartNeed reached, Answer& answer);
+  void clear(TxnId txn, const format::Reach* part, RestartNeed reached, Answer& answer);
   bool is_slow(const Evidence::Row& read) const;
   const std::pair<const Evidence::Question, Evidence::Row>* stuck_look() const;
 

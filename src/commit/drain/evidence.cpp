@@ -113,7 +113,18 @@ const Evidence::Row& Evidence::row(const Question& question) const {
   return found == rows_.end() ? none : found->second;
 }
 
-Millis Evidence::ask(const Question& question) {
+Millis Evidence::left(const Question& question, const format::Reach* part) const {
+  const Row& row = this->row(question);
+  if (question.kind <= Kind::read_back && row.subject != TxnId::none &&
+      row.loss != state_.ledger.at(row.subject).loss)
+    return 0ms;
+  if (row.part && (part == nullptr || !row.part->covers(*part))) return 0ms;
+  return std::max(
+      (is_look(question.kind) ? std::min(row.good_until, row.fresh_until) : row.good_until) - state_.now,
+      0ms);
+}
+
+Millis Evidence::ask(const Question& question, const format::Reach* part) {
   Row& row = rows_[question];
   const bool looks = is_look(question.kind);
   if (is_outdated(state_.ledger, question.kind, row)) row = {};
@@ -122,8 +133,9 @@ Millis Evidence::ask(const Question& question) {
   if (std::exchange(row.untold, false))
     row.fresh_until = std::max(row.fresh_until, state_.now + terms_of(question.kind).least_life);
   if (looks) glance_if_due(question, row);
-  if (state_.now >= row.renew_at) start(question, row);
-  return std::max((looks ? std::min(row.good_until, row.fresh_until) : row.good_until) - state_.now, 0ms);
+  if (part != nullptr) row.asked_parts.add(*part);
+  if (looks ? state_.now >= row.renew_at : left(question, part) == 0ms) start(question, row, part != nullptr);
+  return left(question, part);
 }
 
 std::optional<Status> Evidence::outcome(const Call& call) {
@@ -152,7 +164,7 @@ bool Evidence::has_place(Kind kind, bool mends) const {
 
 bool Evidence::start(const Question& question) { return start(question, rows_[question]); }
 
-bool Evidence::start(const Question& question, Row& row) {
+bool Evidence::start(const Question& question, Row& row, bool in_part) {
   const Ledger& ledger = state_.ledger;
   const Record& record = ledger.at(question.txn);
   const bool mends = question.kind == Kind::whole && record.loss;
@@ -163,9 +175,14 @@ bool Evidence::start(const Question& question, Row& row) {
   if (mends && record.published < record.revision) return false;
   if (question.kind == Kind::sample && this->row({Kind::whole, record.txn}).check) return row.wanted = false;
   if (question.kind == Kind::whole) forget({Kind::sample, record.txn});
-  row.subject =
+  const TxnId subject =
       question.kind == Kind::read_back ? restart_point(ledger, ledger.run(record.run))->txn : record.txn;
+  const bool counts = std::exchange(row.subject, subject) == subject && state_.now < row.good_until;
   row.task = task_for(question, row);
+  if (in_part) row.task.within = row.asked_parts;
+  // Nodes need slightly different parts. What is added to one counts no longer than that does.
+  if (in_part && counts && row.part) row.task.beyond = *row.part;
+  if (question.kind == Kind::read_back && row.task.beyond.ends.empty()) row.good_until = 0ms;
   for (Call& call : row.calls | std::views::values) call.started = true;
   row.wanted = false;
   row.began = row.sound_since = row.answered = state_.now;
@@ -322,10 +339,13 @@ Evidence::Ended Evidence::conclude(const Question& question, Row& row) {
   const Ended ended{question.kind, record.txn, row.task, row.check.value().findings(),
                     record.loss.has_value()};
   if (record.readable()) note(question, ended);
-  row.loss = record.loss;
+  const bool same_loss = std::exchange(row.loss, record.loss) == record.loss;
   answer(row, {});
   const Millis took = state_.now - row.sound_since;
-  if (question.kind != Kind::whole) row.renew_at = row.good_until = state_.now + life_of(question.kind, took);
+  row.part = row.task.within;
+  const Millis most = row.task.beyond.ends.empty() ? Millis::max() : same_loss ? row.good_until : 0ms;
+  if (question.kind != Kind::whole)
+    row.good_until = std::min(most, state_.now + life_of(question.kind, took));
   if (!is_look(question.kind)) return ended;
 
   const Millis by_size =

@@ -53,6 +53,9 @@ class Evidence {
     Millis renew_at{0};
     std::map<std::uint64_t, Call> calls;
 
+    std::optional<format::Reach> part;  ///< All that a read-back counts for, if that is not the whole.
+    format::Reach asked_parts;
+
     // The rest is for looks.
     bool stuck = false;  ///< It has been silent for long, and has not ended since.
     bool repeated = false;
@@ -87,8 +90,10 @@ class Evidence {
   /// See Evicting::answered.
   void hear(const std::set<TxnId>& answered);
 
-  /// For how much longer the last check counts. Another begins when it is due.
-  Millis ask(const Question& question);
+  /// For how much longer the last check counts. A read-back may be asked for only a `part`.
+  Millis left(const Question& question, const format::Reach* part = nullptr) const;
+  /// The same, and another begins when it is due.
+  Millis ask(const Question& question, const format::Reach* part = nullptr);
   /// Begins a check, if its kind has a place and none is under way. Returns whether it did.
   bool start(const Question& question);
   /// The same, as soon as it can.
@@ -121,7 +126,7 @@ class Evidence {
   };
 
   bool may_check(Kind kind) const { return kind <= Kind::read_back || trust_ == Trust::compared; }
-  bool start(const Question& question, Row& row);
+  bool start(const Question& question, Row& row, bool in_part = false);
   /// These three are in evidence_tasks.cpp.
   CheckTask task_for(const Question& question, const Row& row) const;
   Spread spread_for(const Question& question, const Row& row);

@@ -44,6 +44,7 @@ std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVer
   if (std::exchange(basis_, basis) == basis && state.now < good_until_) return free_bytes_;
   good_until_ = state.now + figure_lasts;
   std::uint64_t all = 0;
+  std::uint64_t open = 0;
   spared_.clear();
   restarting_.clear();
   const std::uint64_t capacity = state.roster.live_capacity();
@@ -60,11 +61,16 @@ std::uint64_t RoomAhead::free_bytes(const CoordinatorState& state, const OpenVer
     for (const TxnId txn : run.being_read) spare(state.ledger.find(txn), true);
     if (versions.is_shut_out(run)) continue;
     std::uint64_t wanted = next * state.settings.versions_ahead;
-    for (const auto& [version, txn] : run.open) wanted -= std::min(wanted, versions.all().at(txn).room());
+    for (const auto& [version, txn] : run.open) {
+      const OpenVersion& one = versions.all().at(txn);
+      wanted -= std::min(wanted, one.room());
+      open += std::max(next, one.room() + one.ranks.shortfall());
+    }
     all += wanted;
   }
   // Versions grow, and are not spread evenly: a small one lies on only a few nodes.
   const std::uint64_t nodes = std::max<std::size_t>(state.roster.writable_nodes().size(), 1);
+  writers_bytes_ = (open > 0 ? open : all) / nodes * 17 / 16;
   return free_bytes_ = (all + all / 8) / nodes + std::min(all, capacity / nodes / 64);
 }
 

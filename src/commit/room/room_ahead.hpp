@@ -15,11 +15,14 @@ class RoomAhead {
   const std::set<TxnId>& spared() const { return spared_; }
   /// Those of them whose runs have a job, or are being restored.
   const std::set<TxnId>& restarting() const { return restarting_; }
+  /// On each node, what the versions that are open, or else the next of the active runs, will take in all.
+  std::uint64_t writers_bytes() const { return writers_bytes_; }
 
  private:
   std::set<TxnId> spared_;
   std::set<TxnId> restarting_;
   std::uint64_t free_bytes_ = 0;
+  std::uint64_t writers_bytes_ = 0;
   std::pair<TxnId, std::uint64_t> basis_;  ///< The last commit and the readings, when that was worked out.
   Millis good_until_{0};
 };

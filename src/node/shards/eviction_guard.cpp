@@ -41,7 +41,7 @@ EvictionGuard::EvictionGuard(Resources& node, std::function<void(TxnId)> drop)
 
 void EvictionGuard::stop() {
   thread_ = {};
-  node_.store.guard_evictions([](TxnId) { return store::Eviction::unanswered; });
+  node_.store.guard_evictions([](TxnId, const store::FileReach&) { return store::Eviction::unanswered; });
   node_.store.resume_puts();
 }
 
@@ -69,13 +69,24 @@ commit::Evicting EvictionGuard::evicting() {
   return {!awaited_.empty(), node_.answered_looks.take()};
 }
 
-store::Eviction EvictionGuard::may_evict(TxnId txn) {
+store::Eviction EvictionGuard::may_evict(TxnId txn, const store::FileReach& reach) {
   const std::lock_guard lock(mutex_);
   const Instant now = Clock::now();
-  if (!evicts()) cleared_.clear();  // Those looks were made for an earlier need.
+  if (!evicts()) {  // Those looks were made for an earlier need.
+    cleared_.clear();
+    for (Part& part : parts_ | std::views::values) part.cleared_until = {};
+  }
   evicts_until_ = now + eviction_lasts;
   wanted_.notify_one();
-  if (const auto until = cleared_.find(txn); until != cleared_.end() && now < until->second) {
+  const auto until = cleared_.find(txn);
+  bool cleared = until != cleared_.end() && now < until->second;
+  if (const auto part = parts_.find(txn);
+      !cleared && part != parts_.end() && now < part->second.cleared_until) {
+    const std::optional<format::Reach> held = reach();
+    cleared = held && part->second.reach.value().covers(*held);
+    if (!cleared) part->second.outgrown = true, part->second.cleared_until = {};
+  }
+  if (cleared) {
     evicted_[txn] = now;
     return store::Eviction::cleared;
   }
@@ -83,6 +94,20 @@ store::Eviction EvictionGuard::may_evict(TxnId txn) {
   unasked_ |= awaited_.insert_or_assign(txn, now).second;
   const bool silent = now - std::max(awaited_since_, answered_at_) > longest_silence;
   return silent || node_.stop().stop_requested() ? store::Eviction::unanswered : store::Eviction::waits;
+}
+
+void EvictionGuard::choose_parts(std::unique_lock<std::mutex>& lock) {
+  std::erase_if(parts_, [this](const auto& part) {
+    return !spared_.contains(part.first) || surplus_.contains(part.first);
+  });
+  for (const auto awaited = awaited_; const TxnId txn : awaited | std::views::keys) {
+    if (!spared_.contains(txn) || surplus_.contains(txn) || !parts_[txn].outgrown) continue;
+    const double least = parts_[txn].least;
+    lock.unlock();
+    auto reach = node_.store.reach_of_next(txn, writers_bytes_, least);
+    lock.lock();
+    parts_[txn] = {std::move(reach), {}, false, 2 * least};
+  }
 }
 
 commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& stop) {
@@ -104,6 +129,7 @@ commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& sto
     soon = node_.store.next_evicted(bytes, most);
     lock.lock();
   }
+  choose_parts(lock);
   unasked_ = false;
   // The puts may have been given up, or another version may have made their room.
   std::erase_if(awaited_, [](const auto& asked) { return Clock::now() > asked.second + eviction_lasts; });
@@ -113,7 +139,12 @@ commit::query::MayEvict EvictionGuard::await_question(const std::stop_token& sto
   for (const auto& [txn, may_stay] : surplus_ | std::views::take(most_surplus_asked))
     (may_stay ? ahead : txns).insert(txn);
   std::erase_if(cleared_, [](const auto& until) { return Clock::now() >= until.second; });
-  return {{txns.begin(), txns.end()}, {ahead.begin(), ahead.end()}, {soon.begin(), soon.end()}};
+  commit::query::MayEvict question{
+      {txns.begin(), txns.end()}, {ahead.begin(), ahead.end()}, {soon.begin(), soon.end()}};
+  for (const auto& [txn, part] : parts_) {
+    if (part.reach) question.parts[txn] = *part.reach;
+  }
+  return question;
 }
 
 void EvictionGuard::note_leases(const commit::query::MayEvict& question, const commit::Answer& answer) {
@@ -141,6 +172,13 @@ void EvictionGuard::note_leases(const commit::query::MayEvict& question, const c
     surplus_.erase(surplus);
     if (time > 0ms) dropped.push_back(txn);
   }
+  // Only this thread changes a part's reach, so it is the question's.
+  for (const auto& [txn, time] : answer.parts_cleared) {
+    Part& part = parts_.at(txn);
+    if (!part.outgrown) awaited_.erase(txn), part.cleared_until = answered_at_ + time;
+  }
+  spared_ = answer.spared;
+  writers_bytes_ = answer.writers_bytes;
   for (const TxnId txn : answer.owed) {
     if (!owed_.contains(txn)) surplus_[txn] = false;
   }
@@ -175,12 +213,15 @@ bool EvictionGuard::ask(const commit::query::MayEvict& question, const std::stop
   std::map<TxnId, bool> last;
   for (const TxnId txn : answer.stuck) last[txn] = true;
   for (const auto& [txn, time] : answer.cleared) last[txn] = false;
+  for (const auto& [txn, time] : answer.parts_cleared) last[txn] = false;
   node_.store.evict_last(last);
   node_.store.spare_from_readers(answer.spared);
   node_.readers_share.set(answer.readers_bytes_per_s, answer.restarting);
   note_leases(question, answer);
   if (!make_room(answer)) return review_room(), false;
-  const auto is_cleared = [&](TxnId txn) { return answer.cleared.contains(txn); };
+  const auto is_cleared = [&](TxnId txn) {
+    return answer.cleared.contains(txn) || answer.parts_cleared.contains(txn);
+  };
   return std::ranges::all_of(question.txns, is_cleared) &&
          std::ranges::all_of(question.ahead,
                              [&](TxnId txn) { return is_cleared(txn) || restart_needs(answer, txn); });

@@ -31,8 +31,17 @@ class EvictionGuard {
   void stop();
 
  private:
+  struct Part {
+    std::optional<format::Reach> reach;  ///< Empty until it has been chosen, or if all must be read.
+    Instant cleared_until;
+    bool outgrown = true;
+    double least = 1.0 / 32;  ///< Of the capacity. It doubles with each choice.
+  };
+
   /// See ShardStore::guard_evictions.
-  store::Eviction may_evict(TxnId txn);
+  store::Eviction may_evict(TxnId txn, const store::FileReach& reach);
+  /// Names the parts of restart points that puts wait for, so that no more of those is read back.
+  void choose_parts(std::unique_lock<std::mutex>& lock);
   /// Call it with the lock.
   bool evicts() const { return !awaited_.empty() || Clock::now() < evicts_until_; }
   /// Waits until there is something to ask.
@@ -51,6 +60,9 @@ class EvictionGuard {
   std::map<TxnId, Instant> cleared_;  ///< Until when.
   std::map<TxnId, Instant> evicted_;  ///< When a put last took its room.
   std::map<TxnId, bool> surplus_;
+  std::map<TxnId, Part> parts_;
+  std::set<TxnId> spared_;              ///< As of the last answer.
+  std::uint64_t writers_bytes_ = 0;     ///< Likewise.
   std::set<TxnId> owed_;                ///< As of the last answer.
   std::map<TxnId, Instant> reprieved_;  ///< Surplus that a restart needs, and until when that is believed.
   Instant evicts_until_;                ///< Till then, what will be evicted next is kept cleared.

@@ -293,6 +293,7 @@ class PackChecker::Work {
     const auto note = [&](const format::SegmentRef& segment) {
       const format::PackId& pack = segment.id.pack;
       if (task_.only_of != TxnId::none && pack.txn != task_.only_of) return;
+      if ((task_.within && !task_.within->covers(segment.id)) || task_.beyond.covers(segment.id)) return;
       // A purge takes one version's packs together, so a sample has one of each version that it borrows from.
       const bool sampled = task_.scope == Scope::sample &&
                            (owners.insert(pack.txn).second || needed.contains(pack) || is_suspect(pack));

@@ -11,6 +11,8 @@ namespace {
 class SeededEvidence : public testing::TestWithParam<int> {
  protected:
   static constexpr VersionId versions = 6;
+  static constexpr std::uint32_t segments = 8;  ///< Each version's, from two ranks.
+  static format::SegmentId segment(std::uint32_t number) { return {{.rank = number % 2}, number / 2}; }
   /// Each run has two, so the even ones are restart points.
   static bool is_point(VersionId version) { return version % 2 == 0; }
 
@@ -25,7 +27,7 @@ class SeededEvidence : public testing::TestWithParam<int> {
   struct Seen {
     Millis look = -1h;
     Millis look_or_glance = -1h;
-    Millis read_counts_until = -1h;
+    std::array<Millis, segments> read_counts_until{};
     Millis whole_began = -1h;
     Millis deep_began = -1h;
   };
@@ -73,7 +75,12 @@ class SeededEvidence : public testing::TestWithParam<int> {
     if (task.is_look()) known.look_or_glance = now;
     if (task.is_look() && !task.glances) known.look = now;
     if (task.only_buffered) {
-      known.read_counts_until = now + std::max<Millis>(5s, now - one.began);
+      for (std::uint32_t number = 0; number < segments; ++number) {
+        if ((task.within && !task.within->covers(segment(number))) || task.beyond.covers(segment(number)))
+          continue;
+        known.read_counts_until.at(number) =
+            std::max(known.read_counts_until.at(number), now + std::max<Millis>(5s, now - one.began));
+      }
     } else if (task.scope == CheckTask::Scope::whole) {
       known.whole_began = one.began;
       if (task.reads) known.deep_began = one.began;
@@ -93,14 +100,21 @@ class SeededEvidence : public testing::TestWithParam<int> {
 
   bool has_loss(TxnId txn) { return rig.ask(query::ByTxn{txn}).records.at(0).loss.has_value(); }
 
-  bool is_cleared(VersionId version) {
+  bool is_cleared(VersionId version, const std::optional<format::Reach>& part = {}) {
     const TxnId txn = txn_of(version);
-    const Millis lease = rig.ask(query::MayEvict{{txn}}).cleared[txn];
+    query::MayEvict question{{txn}};
+    if (part) question.parts[txn] = *part;
+    Answer answer = rig.ask(question);
+    const bool all = answer.cleared.contains(txn);
+    const Millis lease = all ? answer.cleared[txn] : answer.parts_cleared[txn];
     if (lease == 0ms) return false;
     EXPECT_FALSE(has_loss(txn));
     EXPECT_LE(now + lease, seen[txn].look + 30s);
     EXPECT_LE(now + lease, seen[txn].look_or_glance + 1250ms);
-    if (is_point(version)) EXPECT_LE(now + lease, seen[txn].read_counts_until + 100ms);
+    for (std::uint32_t number = 0; number < segments && is_point(version); ++number) {
+      if (all || part.value().covers(segment(number)))
+        EXPECT_LE(now + lease, seen[txn].read_counts_until.at(number) + 100ms);
+    }
     return true;
   }
 
@@ -126,7 +140,7 @@ class SeededEvidence : public testing::TestWithParam<int> {
 };
 
 TEST_P(SeededEvidence, NothingPassesOnWeakerEvidenceThanItNeedsAndAllEndsWell) {
-  std::set<VersionId> awaited;
+  std::multimap<VersionId, std::optional<format::Reach>> awaited;  // As by several nodes.
   int cleared = 0;
   for (int step = 0; step < 600 && !HasFailure(); ++step) {
     const VersionId version = 1 + draw(versions);
@@ -135,9 +149,13 @@ TEST_P(SeededEvidence, NothingPassesOnWeakerEvidenceThanItNeedsAndAllEndsWell) {
     if (event == 4) running.clear(), seen.clear(), rig.fail_over(), rig.settle();
     if (event == 5 || event == 6) packs[txn_of(version)] = event == 5 ? Pack::gone : Pack::rotten;
     if (event >= 10 && event < 20) clients.push_back({{txn_of(version), random(), draw(2) == 0}, now});
-    if (event >= 20 && event < 35 && awaited.erase(version) == 0) awaited.insert(version);
+    if (event >= 20 && event < 30) awaited.erase(version);
+    if (event >= 30 && event < 50) {
+      std::optional<format::Reach>& part = awaited.emplace(version, std::nullopt)->second;
+      if (event >= 34) part.emplace().add(segment(draw(segments))), part->add(segment(draw(segments)));
+    }
     poll_clients();
-    for (const VersionId one : awaited) cleared += is_cleared(one) ? 1 : 0;
+    for (const auto& [one, part] : awaited) cleared += is_cleared(one, part) ? 1 : 0;
     tick();
   }
   EXPECT_GT(cleared, 0);

@@ -93,7 +93,7 @@ TEST_F(Room, IsMadeAheadOnlyOfWhatIsClearedAndNotSpared) {
 }
 
 TEST_F(Room, AStagedCopyDoesNotWaitForWhatTheArchiveDoesNotShow) {
-  store.guard_evictions([](TxnId) { return Eviction::waits; });
+  store.guard_evictions([](TxnId, const FileReach&) { return Eviction::waits; });
   fill(store, 1, 8, eighth);
   store.allow_eviction(TxnId{1}, 1);
   store.evict_last({{TxnId{1}, true}});
@@ -185,17 +185,17 @@ TEST_F(Room, EvictsForAFullFileSystemOnlyWhatIsCleared) {
   store.allow_eviction(TxnId{1}, 1);
   for (const Eviction answer : {Eviction::waits, Eviction::unanswered}) {
     const auto asked = std::make_shared<std::atomic<int>>(0);
-    store.guard_evictions([=](TxnId) { return ++*asked, answer; });
+    store.guard_evictions([=](TxnId, const FileReach&) { return ++*asked, answer; });
     disk->set_limit(disk->total_bytes());
     EXPECT_TRUE(eventually([&] { return *asked > 1; }));
     EXPECT_EQ(store.inventory(TxnId{1}).size(), 3);
   }
-  store.guard_evictions([](TxnId) { return Eviction::cleared; });
+  store.guard_evictions([](TxnId, const FileReach&) { return Eviction::cleared; });
   EXPECT_TRUE(eventually([&] { return disk->free_bytes() >= MiB / 32; }));
 }
 
 TEST_F(Room, APutFailsIfNobodyAnswersWhatItMayEvict) {
-  store.guard_evictions([](TxnId) { return Eviction::unanswered; });
+  store.guard_evictions([](TxnId, const FileReach&) { return Eviction::unanswered; });
   fill(store, 1, 7, eighth);
   store.allow_eviction(TxnId{1}, 1);
   EXPECT_EQ(put(store, shard(2, 0), 2 * eighth), Errc::unavailable);
