@@ -99,6 +99,7 @@ class Transfer {
     std::atomic<double> node_s = 0;
     std::atomic<double> client_s = 0;
     std::vector<std::jthread> threads;
+    threads.reserve(cores.size());
     const Instant began = Clock::now();
     for (std::size_t i = 0; i < cores.size(); ++i) {
       threads.emplace_back([&, i] {

@@ -151,7 +151,8 @@ Buffer compress_wide(ByteView group, const WideFrame& frame, const FramePlan& na
     for (std::size_t part = 0; part < frame.parts; ++part) {
       for (ByteView rest = group.subspan(frame.offset_of(part), frame.part_bytes()); !rest.empty();) {
         const ByteView raw = rest.first(std::min<std::size_t>(rest.size(), narrow.frame_bytes));
-        if ((total += size_of_narrow(raw)) > limit) return true;
+        total += size_of_narrow(raw);
+        if (total > limit) return true;
         rest = rest.subspan(raw.size());
       }
     }
