@@ -180,7 +180,7 @@ def test_a_start_with_the_wrong_archive_leaves_no_trace(start: Start, tmp_path: 
 def test_a_superseded_cluster_stays_stopped_when_it_starts_again(start: Start, tmp_path: Path) -> None:
     old, new = (with_own_archive(start, tmp_path / "archive") for _ in range(2))
     with old.paused(*range(4)):
-        new.run("recover", "--yes")
+        new.run("recover", "--yes", "--even-if-paused")
     for _ in range(2):
         old.kill(*range(4))
         start_nodes(old, *range(4))

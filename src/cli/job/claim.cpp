@@ -84,10 +84,11 @@ void Claim::take(const Terms& terms, const archive::Patience& patience) {
     if (taken.ok()) return;
     if (step == Step::judging || taken.code() != Errc::refused) raise(taken.failure());
     if (await_end(terms, began, patience)) continue;
-    if (step == Step::asking) raise(taken.failure());
     const auto holder = archive::latest_counter(*archive_, patience);
-    fail(Errc::refused, "{} is in use by {}, and one job has an archive at a time. {}", place_.url,
-         holder ? printable(holder->name) : "another job",
+    const std::string user = holder ? printable(holder->name) : "another job";
+    if (step == Step::asking)
+      fail(Errc::refused, "{} is in use by {}: {}", place_.url, user, taken.failure().message);
+    fail(Errc::refused, "{} is in use by {}, and one job has an archive at a time. {}", place_.url, user,
          terms.brief ? "Try again once that job has started its command, or has ended"
                      : "Give this job an --archive of its own, or wait for that one with --wait TIME");
   }
