@@ -115,6 +115,14 @@ That codec raises the CPU limit too, and also made 2.3 million index entries in 
 - In the other, the nodes of three hosts were killed 22 to 24 s into a first version, the coordinator among them. A new one served within half a second. But repair found too few shards, and the ranks had no verdict when the job's 140 s were over.
   A rehearsal on 16 hosts hung likewise. [The rule that aborts such a version](dying-nodes.md) came after this build, and has not run on real machines. Nor do we know why three nodes of 250 were too many: shards that had been left out are the suspect.
 
+## After the second changes
+
+**The questions, written before the run,** again for 250 hosts:
+
+1. Do the gains that 32 hosts showed hold when each rank has eight times the nodes, above all in a first version? 0c190bc runs on the same machines.
+2. How long is the commit of 32,000 real ranks, and of 100,000 simulated ones on four nodes a host?
+3. Does every job end, also when the coordinator and two nodes drawn by lot die at the peak?
+
 ## On one idle machine
 
 Three runs each of `bench/job.sh`, in turn, on 32 cores with the mesh. The capped links had `LINK=25000000 BYTES=2GB READ_RATE=20`.
