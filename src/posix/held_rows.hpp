@@ -2,30 +2,27 @@
 // ranks, so for the copy on disk the ranks first exchange them, and each writes long stretches.
 #pragma once
 
-#include "posix/collective.hpp"
+#include "base/buffer.hpp"
+#include "posix/mpi.hpp"
 #include "posix/stubs.hpp"
 
 namespace cairn::posix {
 
 class HeldRows {
  public:
-  explicit HeldRows(std::uint32_t ranks) : ranks_(ranks) {}
+  explicit HeldRows(std::uint64_t call_bytes) : call_bytes_(call_bytes) {}
 
   /// False if the caller is to write these bytes itself.
   bool hold(FileId file, std::uint64_t offset, ByteView bytes);
   /// All ranks call it. Gives this one's stretches of the file to `write`.
-  void exchange(const Collective& all, const std::function<void(FileId, std::uint64_t, ByteView)>& write);
+  void exchange(const Mpi& all, const std::function<void(FileId, std::uint64_t, ByteView)>& write);
 
  private:
-  struct Rows {
-    std::vector<std::pair<std::uint64_t, std::uint32_t>> places;
-    std::string bytes;
-  };
-
-  std::uint32_t ranks_;
-  std::optional<FileId> file_;
+  const std::uint64_t call_bytes_;
+  FileId file_ = 0;
+  Buffer memory_;
   std::size_t held_bytes_ = 0;
-  std::map<std::uint32_t, Rows> by_writer_;
+  std::vector<std::pair<std::uint64_t, std::string_view>> rows_;
 };
 
 }  // namespace cairn::posix

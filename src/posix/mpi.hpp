@@ -31,6 +31,9 @@ class Mpi final : public Collective {
   /// A copy that makes its collective calls on that communicator, which has all ranks.
   Mpi on(Word communicator) const;
 
+  /// `out` has so many bytes for each rank, end to end. Returns the same for what it has put into `in`.
+  std::vector<int> exchange_into(std::string_view out, const std::vector<int>& sizes, std::string& in) const;
+
   void barrier() const override { barrier(communicator_); }
   void keep_largest(std::span<std::int64_t> values) const override;
 
