@@ -93,7 +93,9 @@ void make_link(Folder& tree, const Entry& entry) {
 
 void write_batch(const Version& version, const Wanted& wanted, const std::vector<Task>& batch, Folder& tree,
                  const Syncer& syncer, const OnBytes& on_bytes) {
-  const Buffer memory = Buffer::allocate(batch_bytes);
+  std::size_t bytes = 0;
+  for (const Task& task : batch) bytes += wanted.sources[task.entry]->size;
+  const Buffer memory = Buffer::allocate(bytes);
   std::vector<FileRead> reads;
   std::size_t used = 0;
   for (const Task& task : batch) {
@@ -149,9 +151,10 @@ void fill(const Version& version, const Wanted& wanted, const std::vector<Task>&
     batched += entry.size;
   }
   // Threads that create files in one folder wait for each other, so those at work together stay far apart.
-  const std::size_t stride = divide_up(batches.size(), threads);
-  Workers(tree, threads).for_each(stride * threads, 1, [&](std::size_t turn, Folder& own) {
-    const std::size_t i = turn % threads * stride + turn / threads;
+  const auto crew = static_cast<unsigned>(std::clamp<std::size_t>(batches.size(), 1, threads));
+  const std::size_t stride = divide_up(batches.size(), crew);
+  Workers(tree, crew).for_each(stride * crew, 1, [&](std::size_t turn, Folder& own) {
+    const std::size_t i = turn % crew * stride + turn / crew;
     if (i >= batches.size()) return;
     write_batch(version, wanted, batches[i], own, syncer, on_bytes);
     syncer.wrote_files(batches[i].size());
