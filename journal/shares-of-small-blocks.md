@@ -28,9 +28,21 @@ No format changed, and old versions gain too.
 | Every 64th | 44 | 3.7 |
 | Every 2,000th | 233 | 48 |
 
-What is left:
-
-- The nodes' disks still read whole frames, once for each rank. Where they are the limit, this gains nothing.
-- Keys that are spread evenly need a leaf of the index each, which is 47 of those 48 bytes. Looking keys up on the nodes would end that, but move the parsing of each leaf from thousands of ranks to a few nodes. I did not build it.
+The nodes' disks still read whole frames, once for each rank. Where they are the limit, this gains nothing.
 
 A loop that asks for a frame a second time gets it whole and keeps it. So random gets of these blocks receive 15 bytes for one, and not 171.
+
+## The node looks up
+
+Keys that are spread evenly need a leaf of the index each, which was 47 of those 48 bytes. A restart's `get_many` now sends such keys to the nodes, if it wants at most 16 in each of 32 leaves or more.
+The fear had been that a few nodes would parse for thousands of ranks. But all ranks walk the leaves in one order, so a node keeps the parsed ones. That has been run with one reader only.
+
+| Three runs on a busy machine | Bytes for one, before | Now | ms, before | Now |
+|---|---|---|---|---|
+| Every 2,000th | 47.6 | **1.5** | 148, 162, 67 | 126, 40, 43 |
+| Every 64th | 3.7 | 3.7 | 210, 152, 259 | 214, 204, 190 |
+| A sixth | 1.04 | 1.05 | 237, 163, 223 | 205, 171, 188 |
+
+- Only a value counts as an answer. A key that a node does not find, or answer within 2 s, is looked up as before, so no node can make a block seem absent.
+- A node follows no link. A writer can store any bytes as a frame, and a page of its making could lead to another user's index.
+- A reader that is no restart still fetches the leaves, as it may want them again.
