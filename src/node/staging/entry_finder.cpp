@@ -19,8 +19,8 @@ EntryFinder::EntryFinder(Resources& node, net::Router& router) : node_(node) {
 }
 
 Buffer EntryFinder::find(const FindEntries& request) {
-  std::vector<format::FrameRef> places;
-  for (const auto& leaf : request.leaves) places.push_back(leaf.page);
+  std::vector<format::FrameRef> places(request.leaves.size());
+  std::ranges::transform(request.leaves, places.begin(), &FindEntries::Leaf::page);
   if (places.empty() || places.size() > FindEntries::most_leaves ||
       !std::ranges::all_of(places, &format::FrameRef::valid))
     fail(Errc::invalid, "no index has such leaves");
