@@ -40,7 +40,7 @@ def main(args: argparse.Namespace, folder: Path) -> None:
     cluster = RailCluster(folder, args.nodes, [args.cards] * args.nodes + clients, args.one_subnet)
     with contextlib.closing(cluster):
         if not args.job:
-            cluster.create(2**30, 30, False)
+            cluster.create(2**31, 30, False)
             cluster.set_archive("rate=100000")
         cluster.cap_cards(args.link)
         for host in range(len(cluster.cards)):

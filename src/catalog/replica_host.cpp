@@ -75,7 +75,9 @@ Reply ReplicaHost::consult(const Request& request, const std::shared_ptr<net::Pe
   const auto before = replica_->heard();
   Reply reply = replica_->answer(request, now());
   if (replica_->heard() != before) leader_.reset();
-  if (from && replica_->heard() == request.from && !is_bulk(request.body)) {
+  // A link that is back may still deliver what its connection last held, and then that connection's end.
+  if (from && replica_->heard() == request.from && !is_bulk(request.body) &&
+      (!leader_ || from->id() > leader_id_)) {
     leader_ = from;
     leader_id_ = from->id();
   }

@@ -147,6 +147,7 @@ class ServerConnection final : public Connection {
 
   const std::shared_ptr<Server> server_;
   std::shared_ptr<Handle> handle_;
+  std::shared_ptr<Window> inflow_, outflow_;  ///< Of its card, once it is trusted.
   std::uint64_t seat_ = 0;
   std::size_t unanswered_ = 0;
   std::map<std::uint64_t, std::stop_source> in_work_;  ///< The calls that a handler has.

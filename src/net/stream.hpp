@@ -63,6 +63,8 @@ class Stream {
 
   /// The other end sees the end of the stream after the bytes written so far.
   virtual void end_writing() = 0;
+  /// What has yet to arrive when the stream is destroyed never will.
+  virtual void discard_unsent() {}
 };
 
 }  // namespace cairn::net

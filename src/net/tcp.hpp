@@ -27,7 +27,8 @@ using LoopsByKind = std::array<Loops*, 3>;
 
 /// Accepts connections and spreads each kind over its loops, until those stop. Returns the port. Throws
 /// IoError. Of several addresses, the host need have only one as yet.
-std::uint16_t accept_on(const Address& address, const LoopsByKind& loops, OnAccept on_accept, Dscp dscp = {});
+std::uint16_t accept_on(const Address& address, const LoopsByKind& loops, const OnAccept& on_accept,
+                        Dscp dscp = {});
 
 /// An abstract socket, which no network carries and the kernel frees with its process. `dial` takes it too.
 /// Neither end talks to another user.

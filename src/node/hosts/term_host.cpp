@@ -27,7 +27,8 @@ void TermHost::receive(commit::Batch batch, std::shared_ptr<net::Peer> peer) {
   post([this, batch = std::move(batch), peer = std::move(peer)]() mutable {
     lived_.hear(batch.sent);
     Link& link = links_[batch.node];
-    if (link.mark.boot != batch.mark.boot || link.mark.session <= batch.mark.session)
+    if (link.mark.boot != batch.mark.boot || link.mark.session < batch.mark.session ||
+        (link.mark.session == batch.mark.session && (!link.peer || link.peer->id() <= peer->id())))
       link = {peer, batch.mark};
     link.heard = awake_;
     if (batch.facts) link.unreachable = batch.facts->unreachable;
