@@ -90,9 +90,14 @@ std::optional<catalog::ArchiveState> Tiers::archive_state() const {
 std::uint64_t Tiers::bytes(NodeId node, bool pinned_only) const {
   std::uint64_t sum = 0;
   for (const auto& [txn, held] : disks[node].txns) {
-    if (pinned_only && held.evictable) continue;
-    for (const Shard& shard : held.shards) sum += shard_bytes(shard);
+    if (!pinned_only || !held.evictable) sum += bytes(held);
   }
+  return sum;
+}
+
+std::uint64_t Tiers::bytes(const Disk::Held& held) const {
+  std::uint64_t sum = 0;
+  for (const Shard& shard : held.shards) sum += shard_bytes(shard);
   return sum;
 }
 

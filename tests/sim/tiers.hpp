@@ -109,6 +109,7 @@ class Tiers {
   bool holds(NodeId node, Shard shard) const;
   bool has_room(NodeId node, Shard shard) const;
   std::uint64_t bytes(NodeId node, bool pinned_only) const;
+  std::uint64_t bytes(const Disk::Held& held) const;
   /// The node has started again, with what its disk now holds.
   void mount(NodeId node);
   /// A fault leaves the node with that disk.

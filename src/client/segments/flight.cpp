@@ -123,8 +123,9 @@ std::set<std::uint32_t> Flight::guests_in_way_of(const Map& map, std::uint32_t s
     const Place& own = places_[guest];
     commit::Seating freed = seating_;
     freed.seat(spare.slot, std::nullopt);
-    if (!is_broken(map, own) && map.write_weight(own.node) == commit::Weight::full &&
-        freed.admits(map, spare.slot, shard))
+    const std::optional<NodeId> holder = map.node_in(segment_, own.slot);
+    if (holder && (holder != own.node || !is_broken(map, own)) &&
+        map.write_weight(*holder) == commit::Weight::full && freed.admits(map, spare.slot, shard))
       guests.insert(guest);
   }
   return guests;
@@ -167,7 +168,8 @@ std::vector<std::size_t> Flight::make_offers(const Map& map, Instant now) {
       place.failure = {Errc::unavailable, "the node that had its slot has retired"};
       return;
     }
-    place.node = *node;
+    // A stand-in does not answer for what its slot's last holder did.
+    if (*node != place.node) place = {.slot = place.slot, .node = *node, .last_heard = now};
     place.step = Step::offered;
     place.since = now;
     offers.push_back(number);

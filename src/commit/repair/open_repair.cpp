@@ -11,6 +11,10 @@
 namespace cairn::commit {
 namespace {
 
+// Ranks that have stored nothing for this long are not being held up.
+constexpr Millis write_lull = 2s;
+constexpr Millis longest_right_of_way = 60s;
+
 // Of the groups in which nodes that are down may have cost a stripe its margin.
 LostSlots thinned_groups(const ClusterMap& map) {
   LostSlots thinned;
@@ -34,8 +38,20 @@ void OpenRepair::advance(OpenVersions& versions) {
   const NodeSessions& roster = state_.roster;
   std::erase_if(watches_, [&](const auto& entry) { return !versions.all().contains(entry.first); });
   note_old_holders();
+  yields_ = false;
   for (auto& [txn, version] : versions.all()) {
     Watch& watch = watches_.try_emplace(txn, roster.map().stamp.groups).first->second;
+    // The commit's own repair takes over, as it deals the work evenly.
+    if (version.repair || is_over(watch.rush)) watch.rush.clear();
+    if (!version.finished()) note_deaths(version, watch);
+    if (state_.now < watch.pressed_until && version.rises) {
+      watch.pressed_until = std::min(version.rises->second + write_lull, watch.struck + longest_right_of_way);
+    }
+    yields_ |= state_.now < watch.pressed_until ||
+               (version.repair && !version.surveyed && version.repair->trouble().ok());
+  }
+  for (auto& [txn, version] : versions.all()) {
+    Watch& watch = watches_.at(txn);
     if (version.most_bytes.empty()) {
       watch.groups = roster.map().stamp.groups;
       watch.old_holders.clear();
@@ -48,13 +64,10 @@ void OpenRepair::advance(OpenVersions& versions) {
         !version.repair && (!version.trouble.ok() || version.awaits_prunes || version.index_wanted > 0);
     const bool commits_next =
         version.finished() && !waits && state_.ledger.run(version.record.run).open.begin()->second == txn;
-    // The commit's own repair takes over, as it goes first on the links and deals the work evenly.
-    if (outdated || version.repair) watch.round.clear();
-    if (version.repair || is_over(watch.rush)) watch.rush.clear();
-    if (!version.finished() && watch.rush.empty()) rush(version, watch);
+    if (outdated || version.repair || yields_) watch.round.clear();
     if (!watch.round.empty()) {
       collect(version, watch);
-    } else if (watch.due && !commits_next && watch.rush.empty() &&
+    } else if (watch.due && !commits_next && !yields_ && watch.rush.empty() &&
                (outdated || state_.now >= watch.retry_at)) {
       watch.upheavals = roster.upheavals();
       for (const NodeId node : roster.up_nodes())
@@ -63,14 +76,20 @@ void OpenRepair::advance(OpenVersions& versions) {
   }
 }
 
-// Nothing depends on its outcome: the commit's own repair finds what it has stored, and does the rest.
-void OpenRepair::rush(const OpenVersion& version, Watch& watch) {
+// Nothing depends on the rush's outcome: the commit's own repair finds what it has stored, and does the rest.
+void OpenRepair::note_deaths(const OpenVersion& version, Watch& watch) {
   const NodeSessions& roster = state_.roster;
   if (std::exchange(watch.rushed_at, roster.upheavals()) == roster.upheavals()) return;
   std::vector<NodeId> gone = roster.map().down_nodes();
   std::erase_if(gone, [&](NodeId node) { return !version.most_bytes.contains(node); });
-  const std::vector<NodeId> before = std::exchange(watch.gone, gone);
-  const LostSlots thinned = std::ranges::includes(before, gone) ? LostSlots() : thinned_groups(roster.map());
+  if (std::ranges::includes(std::exchange(watch.gone, gone), gone)) return;
+  // Only once, so that a node which comes and goes cannot keep the other repairs waiting.
+  if (watch.pressed_until == 0ms && version.rises) {
+    watch.struck = state_.now;
+    watch.pressed_until = version.rises->second + write_lull;
+  }
+  watch.rush.clear();
+  const LostSlots thinned = thinned_groups(roster.map());
   std::set<NodeId> nodes;
   for (const std::uint16_t group : thinned | std::views::keys) {
     for (const Slot& slot : roster.map().groups[group]) {
@@ -79,7 +98,6 @@ void OpenRepair::rush(const OpenVersion& version, Watch& watch) {
   }
   const RepairTask task{.open = version.record.txn, .awaited = true, .sparing = true, .lost_slots = thinned};
   for (const NodeId node : nodes) watch.rush.push_back(state_.tasks.start(task, node));
-  if (!nodes.empty()) watch.round.clear();
 }
 
 void OpenRepair::note_old_holders() {

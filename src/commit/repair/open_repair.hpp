@@ -14,6 +14,9 @@ class OpenRepair {
   /// Whether a repair has left all its shards with the holders of their slots, and nothing has happened
   /// since.
   bool in_place(TxnId txn) const;
+  /// Whether other repairs give way, as ranks wait for a version under which nodes have died. Each link puts
+  /// checkpoints first, but a gatherer cannot see that they need its sources.
+  bool yields() const { return yields_; }
   /// Adds them to those that await repair.
   void describe(const OpenVersions& versions, Health& health) const;
 
@@ -27,12 +30,14 @@ class OpenRepair {
     std::vector<TaskScheduler::Handle> rush;
     std::uint64_t rushed_at = 0;  ///< In upheavals.
     std::vector<NodeId> gone;     ///< Those that had shards of it and were down then.
+    Millis struck{0};             ///< When the first was.
+    Millis pressed_until{0};      ///< For as long as its ranks have been storing ever since.
     /// By group and slot, who held those that have changed hands since `groups`.
     std::map<std::pair<std::size_t, std::size_t>, NodeId> old_holders;
   };
 
   /// After deaths, gives stripes their margin back while the ranks still write, and at their priority.
-  void rush(const OpenVersion& version, Watch& watch);
+  void note_deaths(const OpenVersion& version, Watch& watch);
   void note_old_holders();
   /// Whether it lacks only shards that full nodes never had. A writer still has those, or did without one.
   bool mended(const OpenVersion& version, const Watch& watch, Holding holding) const;
@@ -42,6 +47,7 @@ class OpenRepair {
   std::map<TxnId, Watch> watches_;
   std::vector<Group> groups_;  ///< As last seen, with their stamp.
   std::optional<std::uint64_t> groups_stamp_;
+  bool yields_ = false;
 };
 
 }  // namespace cairn::commit

@@ -160,15 +160,13 @@ void RepairPlan::advance(OpenVersions& versions) {
   std::erase_if(crowded_, [this](TxnId txn) { return !needs_parity(txn); });
 
   std::set<TxnId> bases;
-  bool awaited = false;
-  for (const auto& [txn, version] : versions.all()) {
+  for (const auto& [txn, version] : versions.all())
     std::ranges::copy(doubted_bases(version.record), std::inserter(bases, bases.end()));
-    awaited |= version.repair && !version.surveyed && version.repair->trouble().ok();
-  }
-  // A gatherer cannot keep other gatherers off its sources' links. What these have done is kept.
-  if (awaited) std::erase_if(running_, [&](const auto& entry) { return !bases.contains(entry.first); });
+  // What they have done is kept.
+  if (open_.yields())
+    std::erase_if(running_, [&](const auto& entry) { return !bases.contains(entry.first); });
   for (const TxnId base : bases) start(base, most_with_bases);
-  for (auto next = line_.begin(); !awaited && next != line_.end();) {
+  for (auto next = line_.begin(); !open_.yields() && next != line_.end();) {
     if (!due_.contains(next->second)) {
       turns_.erase(next->second);
       next = line_.erase(next);
