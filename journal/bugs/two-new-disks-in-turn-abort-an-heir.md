@@ -3,4 +3,4 @@
 - **Found by** a tester (a model): `two-new-disks-in-turn-abort-an-heir`.
 - **Cause.** A persisted version is not repaired, so after two new disks it has no spare shard. Its heir would not survive a third failure unless the archive has the base, and the archive does not answer.
 - **Fix.** In an outage, [a restart point is rebuilt](new-disks-in-an-outage-take-the-last-copy.md) with all that it borrows. The same test shows it.
-- **Left.** [A base that is older than the restart point](two-new-disks-abort-an-older-bases-heir.md) is not. The abort is then the safe answer, and nothing is lost.
+- **Later,** so was [a base that is older than the restart point](two-new-disks-abort-an-older-bases-heir.md).

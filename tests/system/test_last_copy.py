@@ -163,6 +163,21 @@ def test_in_an_outage_a_restart_point_outlives_new_disks(cluster: Cluster, failo
     check(cluster, "r", 2, 8 * MiB, "more")
 
 
+def test_so_does_an_older_base_that_a_save_needs(start: Start) -> None:
+    cluster = start("--nodes", 5, "--capacity", "128MiB")
+    put_persisted(cluster, 1, 8 * MiB)
+    put_persisted(cluster, 2, 8 * MiB)
+    cluster.set_archive("outage=1")
+    for node in 1, 2:
+        cluster.wipe(node)
+        cluster.start_node(node)
+        cluster.run("wait")
+    cluster.run("put", "r", 3, block(cluster, "small", b"x"), "--base", 1)
+    cluster.kill(3)
+    same = cluster.run("get", "r", 3, "data").out == content("r", 1, 8 * MiB)
+    assert same
+
+
 def test_a_draining_restart_point_shares_the_loss_of_its_base(cluster: Cluster) -> None:
     put_cold(cluster, "r", 1, MiB)
     lent = packs(cluster, "0-*")
@@ -280,6 +295,21 @@ def test_in_an_outage_wait_allows_no_stop_that_retired_nodes_have_made_unsafe(st
         cluster.run("wait")
     cluster.kill(6)
     check(cluster, "r", 1, 40 * MiB)
+
+
+def test_but_retirements_that_were_checked_hold_up_no_later_term(start: Start) -> None:
+    cluster = start("--nodes", 7, "--capacity", "512MiB")
+    put_persisted(cluster, 1, 12 * MiB)
+    for node in 5, 6:
+        cluster.kill(node)
+        cluster.run("retire", node)
+    time.sleep(3)  # Nothing shows that each node has reported it.
+    cluster.run("wait")
+    cluster.set_archive("outage=1")
+    leader = cluster.coordinator()
+    cluster.stop(leader)
+    cluster.start_node(leader)
+    cluster.run("wait")
 
 
 @pytest.mark.parametrize("command", ["prune", "retain"])

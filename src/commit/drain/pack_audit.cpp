@@ -19,6 +19,9 @@ constexpr Millis rest_after_loss = 1s;
 constexpr Millis rest_per_request = 10ms;
 constexpr std::size_t runs_per_round = 16;
 constexpr std::size_t versions_per_round = 16;
+// Each node dates a retirement by when it heard of it. A later term would take a date that is left over for
+// news.
+constexpr Millis retirement_heard_within = 10s;
 constexpr Millis kept_period = 1s;
 // Of one version. One that fails again has all of the version read, so more would tell nothing new.
 constexpr std::size_t most_failed_reads = 16;
@@ -141,12 +144,15 @@ void PackAudit::guard_exposed(bool in_outage) {
   const Ledger& ledger = state_.ledger;
   const NodeSessions& roster = state_.roster;
   const Millis before = emptied_;
-  if (std::exchange(exposed_upheavals_, roster.upheavals()) != roster.upheavals()) {
+  if (std::exchange(exposed_upheavals_, roster.upheavals()) != roster.upheavals() ||
+      state_.now < heeds_until_) {
     for (const NodeId node : roster.up_nodes()) emptied_ = std::max(emptied_, roster.facts(node).emptied);
     // A dead node that retires takes its shards with it too.
     const auto retired = std::ranges::count_if(ledger.members(), &NodeRecord::retired);
-    if (std::exchange(retired_, retired).value_or(retired) < retired)
+    if (std::exchange(retired_, retired).value_or(retired) < retired) {
       emptied_ = std::max(emptied_ + 1ms, state_.wall);
+      heeds_until_ = state_.now + retirement_heard_within;
+    }
   }
   for (auto run = ledger.runs().begin(); emptied_ > before && run != ledger.runs().end(); ++run) {
     const Record* point = persisted_point(ledger, run->first);
@@ -154,6 +160,13 @@ void PackAudit::guard_exposed(bool in_outage) {
         ledger.at(run->second.attempts.begin()->second.front()).times.decided < emptied_ &&
         (point->base || point->times.decided < emptied_))
       exposed_[point->txn] = {state_.random()};
+  }
+  // A save on an older base cannot commit without those shards, as the archive does not show what it borrows.
+  for (auto point = exposed_.begin(); in_outage && point != exposed_.end(); ++point) {
+    for (const auto& [version, txn] : ledger.run(ledger.at(point->first).run).open) {
+      const auto& base = ledger.at(txn).base;
+      if (base && ledger.at(base->txn).archived()) exposed_.try_emplace(base->txn, Exposed{state_.random()});
+    }
   }
   const auto make = [](const Portion& portion) {
     return RepairTask{.portion = portion, .evictable = true, .sparing = true};

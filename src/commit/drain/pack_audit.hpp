@@ -54,6 +54,7 @@ class PackAudit {
   /// The latest of the nodes', when those were chosen.
   Millis emptied_ = state_.ledger.cluster().emptied_seen_to;
   std::uint64_t exposed_upheavals_ = 0;
+  Millis heeds_until_{0};
   std::optional<std::ptrdiff_t> retired_;  ///< How many nodes had, at that time.
 
   std::deque<TxnId> to_sample_;
