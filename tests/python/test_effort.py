@@ -1,6 +1,7 @@
 """The strongest codec, through every way of writing and reading."""
 
 import subprocess
+import time
 from collections.abc import Iterator
 from pathlib import Path
 from typing import Any, Literal
@@ -53,6 +54,23 @@ def test_any_part_of_a_block_in_slabs_comes_back(best: cairn.Run) -> None:
     for where in slices:
         assert_same(version["u"][where], u[where])
     assert subprocess.check_output(["cairn", "get", best.name, "1", "u"]) == u.tobytes()
+
+
+def test_nodes_cut_cells_out_of_the_wide_frames_that_they_hold_whole(best: cairn.Run) -> None:
+    boxes = {f"box{number}": related(16, 20, 24) * 2**number for number in range(64)}
+    save(best, **boxes)
+    deadline = time.monotonic() + PATIENCE_S
+    while True:  # While a node is late, as on a busy machine, readers fetch whole frames.
+        with cairn.connect() as store:
+            version = store.run(best.name).open(1)
+            before = bytes_received()
+            for number in range(len(boxes)):  # In their order they would be read ahead.
+                values = boxes[key := f"box{number * 27 % len(boxes)}"]
+                assert version[key][5, 15, 3, 7] == values[5, 15, 3, 7]
+            # A frame has a third of its box's bytes, and about one in four spans two shards.
+            if (received := bytes_received() - before) < len(boxes) * values.nbytes / 3 / 2:
+                break
+        assert time.monotonic() < deadline, received
 
 
 @pytest.mark.parametrize("memory_bytes", [64 * MiB, 8 * MiB])

@@ -38,9 +38,8 @@ std::shared_ptr<net::Channel> Links::ready_channel(NodeId node) const {
   return found == end ? nullptr : found->second;
 }
 
-void Links::dial_ahead() {
-  constexpr int at_once = 4;
-  for (int left = at_once; left > 0 && next_dialled_ < size(); --left) {
+void Links::dial_ahead(unsigned count) {
+  for (; count > 0 && next_dialled_ < size(); --count) {
     if (const NodeId node = next_dialled_++; node < size() && prompt(node))
       channel(node, Lane::small)->open();
   }

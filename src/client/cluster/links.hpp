@@ -60,8 +60,8 @@ class Links {
   std::shared_ptr<net::Channel> channel(NodeId node, Lane lane);
   /// One of the node's lanes that is ready for a call, or null.
   std::shared_ptr<net::Channel> ready_channel(NodeId node) const;
-  /// Opens the small lanes of a few more nodes, so that their first calls need not wait for a handshake.
-  void dial_ahead();
+  /// Opens the small lanes of so many more nodes, so that their first calls need not wait for a handshake.
+  void dial_ahead(unsigned count);
   /// A channel that is the caller's alone.
   std::shared_ptr<net::Channel> connect(NodeId node, net::ChannelHooks hooks);
   /// A node that refuses a handshake may be the one with the wrong configuration, or a stranger on its port,

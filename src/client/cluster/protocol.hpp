@@ -67,12 +67,12 @@ struct ReadArchived {
 };
 
 /// Has a node decode frames and send only parts of them, end to end and followed by their parts_checksum. It
-/// must hold the range's main_shard, or be the owner of an evicted segment. With no bytes, it declines.
+/// must hold the range's main_shard, or be the owner of an evicted segment. With no bytes, it declines. Only
+/// the first frame may be wide.
 struct ReadParts {
   static constexpr std::uint16_t type = 38;
   using Reply = Buffer;
   static constexpr std::size_t most_parts = 4096;
-  static constexpr std::size_t largest_frame_bytes = limits::frame_bytes;
   static constexpr std::size_t longest_range_bytes = 1 * MiB;  ///< The parts are no longer than their range.
   struct Part {
     std::uint32_t step = 0;  ///< To its frame, from that of the part before or from the range's start.

@@ -29,7 +29,8 @@ class FrameReads {
     Staging staging = Staging::if_large;
     std::size_t window_bytes = 0;         ///< About this much is outstanding at most.
     std::function<HostTurn()> take_turn;  ///< If set, a large fill waits for it.
-    std::function<void()> after_small;    ///< If set, it follows each small read that had to fetch.
+    /// If set, it is told as a small read begins to fetch, and whether that wants only a little of a block.
+    std::function<void(bool of_cell)> on_small;
     /// Whether a frame of which a small read wants little had better be fetched whole, and remembered.
     std::function<bool(const format::FrameRef&, bool of_small_blocks)> wanted_again;
     std::function<void()> make_room;     ///< Precedes fetching more than a quarter of the window.
@@ -61,9 +62,10 @@ class FrameReads {
 
     std::uint32_t segment, offset, length;
     std::uint32_t skip, size;
-    std::uint32_t scatter : 30;  ///< Its number, from 1. If 0, the bytes go to `into`.
+    std::uint32_t scatter : 29;  ///< Its number, from 1. If 0, the bytes go to `into`.
     bool of_small_block : 1;
     bool may_be_cut : 1;
+    bool wide : 1;  ///< Its frame is known to be.
     std::byte* into;
   };
   struct Scatter {
@@ -106,7 +108,7 @@ class FrameReads {
   /// The longest range without gaps that starts with the first of these wants.
   Range coalesce(std::span<const Want> wants) const;
   /// One with gaps, if a node had better cut the wants out of it.
-  std::optional<Range> worth_cutting(std::span<const Want> wants) const;
+  std::optional<Range> worth_cutting(std::span<const Want> wants, bool small) const;
   bool stages(const Range& range) const;
   /// Counts each segment's wanted bytes. Returns the frames as one read, if they have no gaps.
   std::optional<Trails::Read> survey();

@@ -38,7 +38,7 @@ class VersionReader {
   FrameReads new_reads(FrameReads::Staging staging = FrameReads::Staging::if_large, unsigned sharers = 1);
 
  private:
-  void note_small_read();
+  void note_small_read(bool of_cell);
   bool wanted_again(const format::FrameRef& frames, bool of_small_blocks) const;
   format::BlockEntry block(std::string_view key, format::IndexReader::Finger& finger) const;
   void check_range(std::string_view key, std::uint64_t block_size, std::uint64_t offset,

@@ -22,19 +22,23 @@ std::uint32_t parts_checksum(const format::FrameRef& range, ByteView parts) {
 PartsFetch::PartsFetch(Links& links, const protocol::ReadParts& request)
     : links_(links), range_(request.frames.range), from_archive_(request.evicted) {
   for (const auto& part : request.parts) bytes_ += std::size_t{part.size} * part.count;
-  if (from_archive_) {
-    node_ = stager_of(links, range_.segment.id);
-  } else {
-    const auto map = links.map();
-    const auto holders = map->holders(range_.segment, main_shard(range_));
-    if (holders.empty()) return;
-    node_ = holders.front();
-  }
+  const auto map = links.map();
+  const auto node = from_archive_ ? stager_of(links, range_.segment.id)
+                                  : first_place(*map, range_.segment, main_shard(range_));
+  if (!node) return;
+  node_ = *node;
   if (!links.prompt(node_)) return;
   const Priority priority = request.frames.priority;
   const Millis grace = priority == Priority::small_read ? 1s : 10s + 3 * links.bulk_replies().usual();
   due_ = after(std::min(grace, request.frames.patience / 4));
-  reply_ = links.start(node_, lane_for(priority), request);
+  if (from_archive_) {
+    reply_ = links.start(node_, lane_for(priority), request);
+    return;
+  }
+  const auto ask = [&links, request, priority](NodeId holder, bool, Callback<Buffer> done) {
+    links.call(holder, lane_for(priority), request, {}, std::move(done));
+  };
+  reply_ = search_shard(links, map, range_.segment, main_shard(range_), false, ask).reply;
 }
 
 Buffer PartsFetch::finish() {

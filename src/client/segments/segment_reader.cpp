@@ -66,6 +66,20 @@ NodeId owner_of(const Links& links, const format::SegmentId& segment, std::uint3
   return ranked(links, segment, Reach::silent, skip);
 }
 
+// Short ranges keep a lone reader busier. But only in a whole segment does parity stand in for nothing.
+std::uint32_t SegmentReader::longest_read_bytes(const format::SegmentRef& segment) const {
+  if (session_.archive) return BareArchive::longest_read_bytes;
+  if (segment.length <= limits::segment_bytes) return limits::segment_bytes;
+  Links& links = session_.links;
+  const auto map = links.map();
+  for (std::uint32_t index = 0; index < segment.placement.data_shards(); ++index) {
+    const auto node = first_place(*map, segment, index);
+    if (!node || !links.prompt(*node) || map->read_wait(*node).lasts || links.bulk_replies().outrun(*node))
+      return segment.length;
+  }
+  return limits::segment_bytes;
+}
+
 SegmentReader::Pending SegmentReader::start(const format::FrameRef& range, const ReadMode& mode) {
   Pending pending{range, mode};
   if (session_.archive) {

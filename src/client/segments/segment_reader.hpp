@@ -38,9 +38,7 @@ class SegmentReader {
   SegmentReader(Session& session, Patience patience) : session_(session), patience_(std::move(patience)) {}
 
   /// A range that has grown to this is better not joined to the next.
-  std::uint32_t longest_read_bytes() const {
-    return session_.archive ? BareArchive::longest_read_bytes : limits::segment_bytes;
-  }
+  std::uint32_t longest_read_bytes(const format::SegmentRef& segment) const;
   /// Names the version that is being read, so that a failure speaks of it and not of its base.
   void set_version(TxnId txn) { version_ = txn; }
   /// From now on, bulk reads first try the connections of another of this host's ranks. If it is this one, it

@@ -21,7 +21,7 @@ Buffer cut_parts(const ReadParts& request, const Buffer& frames) {
   const format::FrameRef& range = request.frames.range;
   const std::size_t bytes = bytes_of_parts(request);
   const Buffer reply = Buffer::allocate(bytes + sizeof(std::uint32_t));
-  const Buffer scratch = Buffer::allocate(ReadParts::largest_frame_bytes);
+  Buffer scratch;
   ByteSpan raw;
   std::byte* next = reply.data();
   for (std::size_t at = 0; const auto& [step, skip, size, stride, count] : request.parts) {
@@ -30,7 +30,9 @@ Buffer cut_parts(const ReadParts& request, const Buffer& frames) {
       if (at >= frames.size()) fail(Errc::invalid, "a part lies outside the frames");
       const ByteView frame = ByteView(frames).subspan(at);
       const auto sizes = format::check_frame(frame, format::frame_seed(range.segment.id, range.offset + at));
-      if (sizes.raw > scratch.size()) fail(Errc::refused, "a frame is too large to be decoded by a node");
+      if (sizes.raw > (raw.empty() ? limits::wide_frame_bytes : limits::frame_bytes))
+        fail(Errc::refused, "a frame is too large to be decoded by a node");
+      if (sizes.raw > scratch.size()) scratch = Buffer::allocate(sizes.raw);
       raw = scratch.span().first(sizes.raw);
       format::decode_frame(frame, raw);
     }
@@ -73,8 +75,11 @@ Callback<Buffer> PartReads::cutter(const Request& request, Owner client, const C
     const auto cut = [=, bytes = frames.value()] {
       reply(attempt([&] { return cut_parts(*request, bytes); }));
     };
-    // One frame takes the disk's thread less time than waking another.
-    if (!request->evicted && std::ranges::none_of(request->parts, &ReadParts::Part::step)) return cut();
+    // One narrow frame takes the disk's thread less time than waking another.
+    auto sizes = attempt([&] { return format::frame_sizes(frames.value()); });
+    const bool narrow = sizes.ok() && sizes.value().raw <= limits::frame_bytes;
+    if (narrow && !request->evicted && std::ranges::none_of(request->parts, &ReadParts::Part::step))
+      return cut();
     (request->frames.priority == Priority::small_read ? small_cuts_ : bulk_cuts_).run(cut, client);
   };
 }
@@ -84,7 +89,8 @@ void PartReads::read_buffered(const Request& request, Owner client, const Callba
   const Priority priority = request->frames.priority;
   const std::uint32_t number = client::main_shard(range);
   const format::ShardId shard = range.segment.shard(number);
-  if (!node_.store.holds(shard)) return reply(Buffer());
+  if (!node_.store.holds(shard))
+    return reply(failure(Errc::not_found, "node {} lacks the shard", node_.self));
   const std::uint32_t start = number * range.segment.shard_bytes();
   const std::uint32_t begin = std::max(start, range.offset);
   const std::uint32_t end = std::min(start + range.segment.shard_bytes(), range.offset + range.length);

@@ -154,7 +154,7 @@ TEST_F(Fetch, ASmallReadUsesTheConnectionsThatWereDialledAhead) {
   const auto one_each = [&] {
     return std::ranges::all_of(connections, [](const auto& count) { return count == 1; });
   };
-  for (int call = 0; call < 3; ++call) links.dial_ahead();
+  for (int call = 0; call < 3; ++call) links.dial_ahead(4);
   ASSERT_TRUE(net::test::eventually(one_each));
   EXPECT_TRUE(reads(0, length, Priority::small_read));
   EXPECT_TRUE(one_each());

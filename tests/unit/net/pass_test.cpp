@@ -65,7 +65,7 @@ TEST(Passes, AnUrgentTurnComesBeforeItsClientsOthers) {
   for (int number = 0; number < 4; ++number) {
     window->acquire(
         1000, Priority::checkpoint, [&, number](const auto&) { order.push_back(number); }, Owner::none, false,
-        number >= 2);
+        number >= 2 ? UINT8_MAX : 0);
   }
   first.reset();
   EXPECT_EQ(order, (std::vector{2, 3, 0, 1}));

@@ -129,8 +129,8 @@ TEST_F(Windows, AWaiterIsPassedOnlyAsOftenAsItsPrecedenceIsLower) {
   std::vector<int> order;
   for (const int precedence : {1, 4, 4, 4, 4, 4}) {
     window->acquire(
-        least, Priority::checkpoint, [&order, precedence](auto) { order.push_back(precedence); }, Owner::none,
-        false, precedence);
+        least, Priority::checkpoint, [&order, precedence](const auto&) { order.push_back(precedence); },
+        Owner::none, false, precedence);
   }
   end_oldest();
   EXPECT_THAT(order, testing::ElementsAre(4, 4, 4, 1, 4, 4));
