@@ -132,6 +132,75 @@ TEST_F(Margin, OneNodeAtMostIsSetAsideForItsDiskAndOnlyIfItCanBeSpared) {
   EXPECT_THAT(down(), testing::IsEmpty());
 }
 
+/// Version 1 is committed, and all nodes keep reporting shards of version 2.
+struct Deaths : Margin {
+  Deaths() {
+    write(1);
+    report(0, writer_of(2, 2));
+    settle();
+    store_for(300ms);
+    watch = [this](NodeId, const Relay::Effects& effects) {
+      for (const auto& [id, task] : effects.started) {
+        if (const auto* repair = std::get_if<RepairTask>(&task))
+          (repair->awaited ? urgent : others).push_back(*repair);
+      }
+    };
+  }
+
+  void store_for(Millis time) {
+    for (; time > 0ms; time -= 100ms) {
+      for (NodeFacts& node : facts) ++node.open_bytes[verdicts.at(2).txn];
+      Report writer = writer_of(2, 2);
+      writer.serial = writer.writing->progress = ++progress;
+      report(0, writer);
+      pass(100ms);
+    }
+  }
+
+  std::uint64_t progress = 0;
+  std::vector<RepairTask> urgent;
+  std::vector<RepairTask> others;
+};
+
+TEST_F(Deaths, TheMarginIsRebuiltWhileTheRanksWrite) {
+  dead = {3};
+  store_for(2s);
+  EXPECT_THAT(urgent, testing::IsEmpty());
+  dead = {2, 3};
+  store_for(3s);
+  ASSERT_EQ(urgent.size(), 2);
+  EXPECT_TRUE(urgent[0].open == verdicts.at(2).txn && urgent[0].sparing);
+  EXPECT_EQ(urgent[0].lost_slots, (LostSlots{{0, 0b1100}}));
+}
+
+TEST_F(Deaths, OtherRepairsWaitOnlyWhileTheRanksKeepStoring) {
+  dead = {3};
+  store_for(5s);
+  EXPECT_THAT(others, testing::IsEmpty());
+  pass(2500ms);
+  EXPECT_THAT(others, testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(Deaths, AndForAMinuteAtMost) {
+  dead = {3};
+  store_for(62s);
+  EXPECT_EQ(verdicts.at(2).state, State::open);
+  EXPECT_THAT(others, testing::Not(testing::IsEmpty()));
+}
+
+TEST_F(Deaths, TheCommitSurveysEveryGroupOnlyAfterDamage) {
+  repairs_end = false;
+  Report writer = writer_of(2, 2);
+  writer.serial = writer.writing->progress = progress;
+  report(0, finished(writer, 2));
+  pass(300ms);
+  ASSERT_THAT(urgent, testing::Not(testing::IsEmpty())) << verdicts.at(2).ending.message;
+  EXPECT_EQ(urgent.back().lost_slots.size(), 1);
+  facts[2] = {.capacity_bytes = GiB / 2, .damage = 1};
+  pass(300ms);
+  EXPECT_THAT(urgent.back().lost_slots, testing::IsEmpty());
+}
+
 TEST(StandIns, TheOnlySpareServesForASecondNode) {
   const Membership members(17);
   ClusterMap map;
