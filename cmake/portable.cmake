@@ -12,4 +12,7 @@ if(CMAKE_CXX_COMPILER MATCHES clang)
   set(CMAKE_C_FLAGS_INIT --gcc-install-dir=${gcc})
   set(CMAKE_CXX_FLAGS_INIT --gcc-install-dir=${gcc})
 endif()
+# Each program and library would otherwise carry all the code of the parts that it touches.
+add_compile_options(-ffunction-sections -fdata-sections)
+add_link_options(LINKER:--gc-sections)
 add_link_options(-L${CAIRN_TOOLCHAIN}/lib LINKER:-rpath-link,${CAIRN_TOOLCHAIN}/lib)

@@ -22,7 +22,6 @@ cairn_isolate(cairn_shared cairn/${PROJECT_VERSION})
 set_property(TARGET cairn_shared APPEND PROPERTY INSTALL_RPATH $ORIGIN/cairn)
 
 install(TARGETS cairn RUNTIME DESTINATION bin)
-install(PROGRAMS ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/cairn-object-service DESTINATION bin)
 install(TARGETS cairn_shared EXPORT cairn LIBRARY DESTINATION lib INCLUDES DESTINATION include)
 install(CODE "file(REMOVE_RECURSE \"\$ENV{DESTDIR}\${CMAKE_INSTALL_PREFIX}/lib/cairn/${PROJECT_VERSION}\")")
 install(DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/cairn/${PROJECT_VERSION} DESTINATION lib/cairn)

@@ -2,6 +2,7 @@
 file(GLOB object_service_sources CONFIGURE_DEPENDS tools/object_service/*.cpp)
 add_executable(cairn-object-service ${object_service_sources})
 target_link_libraries(cairn-object-service PRIVATE cairn_archive cairn_net CLI11::CLI11 nlohmann_json::nlohmann_json)
+install(TARGETS cairn-object-service RUNTIME DESTINATION bin)
 
 if(TARGET archive_test)
   add_dependencies(archive_test cairn-object-service)

@@ -24,6 +24,9 @@ echo "== It holds no program but its own, and SQLite comes with its licence"
 diff <(ls cairn/bin) <(printf '%s\n' cairn cairn-mount cairn-object-service)
 ls cairn/lib/cairn/libsqlite3.so.0 cairn/share/licenses/libsqlite*
 
+echo "== It has no ICU, which would double it"
+if find cairn -name '*libicu*' | grep .; then exit 1; fi
+
 echo "== It runs the main job, also after strip"
 strip --strip-unneeded cairn/bin/* cairn/lib/libcairn.so.*.*.* cairn/lib/cairn/*.so* cairn/lib/cairn/*/*
 "${bare[@]}" cairn/bin/cairn up cluster --nodes 4 --capacity 256MiB
