@@ -59,9 +59,10 @@ def job(cluster: RailCluster, draw: random.Random) -> None:
     cluster.env["CAIRN_JOB_SECRET"] = "the same on every host"
     meeting = f"{address_of(0)}:7100"
     lead = [*BENCH, "--ranks", NODES, "--versions", 4, "--hosts", NODES, "--listen", meeting]
+    join: list[object] = ["bench", "--join", meeting]
     hosts = [cluster.spawn_on(host, "job", "--archive", cluster.dir / "archive", "--folder", cluster.dir,
                               "--capacity", "1GB", "--leader", f"{address_of(0)}:7000", "--host-count", NODES,
-                              "--", BIN / "cairn", *(["bench", "--join", meeting] if host else lead))
+                              "--", BIN / "cairn", *(join if host else lead))
              for host in range(NODES)]
 
     def uses_every_card() -> bool:

@@ -95,6 +95,13 @@ def test_each_scheduler_gives_hosts_and_a_time_limit(jobs: Jobs, scheduler: str)
     jobs.check_clean()
 
 
+def test_the_marks_reach_the_clients_and_a_host_may_lack_one_of_the_interfaces(jobs: Jobs) -> None:
+    done = jobs.run('grep dscp_ "$CAIRN_CONFIG"', "--dscp", "46,48", "--interface", "absent0,lo")
+    assert done.text == "dscp_express = 46\ndscp_control = 48\n"
+    for wrong in "46", "46,46", "0,1", "4,64", "4,5,6", "4,261", "a,b":
+        assert "--dscp" in jobs.run("true", "--dscp", wrong, code=INVALID).err
+
+
 def test_hosts_that_fail_or_do_not_answer_are_left_out(jobs: Jobs) -> None:
     done = jobs.run(f"{KEEP_CONFIG}; {saves(1)}", BROKEN="c2", SILENT="c5", **in_slurm("c[1-6]"))
     assert done.text == "4 c1,c3,c4,c6\n" and "no answer from hosts c2, c5" in done.err

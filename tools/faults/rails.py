@@ -72,7 +72,7 @@ class RailCluster(HostedCluster):
         """Limits every fast card each way, in bytes a second."""
         shape = f"root tbf rate {rate:.0f}bps burst 128k latency 50ms\n"
         for host, count in enumerate(self.cards):
-            for there, device in zip([[], self.on_host(host)], [f"port{host}-", "fast"]):
+            for there, device in [(list[str](), f"port{host}-"), (self.on_host(host), "fast")]:
                 configure([*there, "/usr/sbin/tc", "-batch", "-"],
                           "".join(f"qdisc add dev {device}{card} {shape}" for card in range(count)))
 
