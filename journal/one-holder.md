@@ -76,6 +76,7 @@ What is left has no sign. The holder changes no byte of the archive, and no answ
 A paused holder does leave a sign, as a tester (a model) showed: all its ports accept the connection and stay silent. At first it was replaced all the same, on the owner's word that it accepts the loss, so that no hung host could hold the archive for good.
 That was wrong: every job of a chain gives that word, and schedulers suspend jobs. Now such ports refuse the successor, and `--even-if-paused` is the way past a host that nobody can end.
 Silence proves no name, so it takes half of the ports. With one, by our count, MPI's idle listeners on 64 reused hosts of 128 ranks would stop three chains in ten, if all drew from 28,000 ports.
+A tester (a model) then filled a paused holder's listen queues, as eight waiting clients would in 85 minutes, and it looked dead again. So a port that does not answer counts as silent if its host refuses port 0.
 The counter's list is as old as its last write, so a holder that has moved all its nodes during the outage is not found, nor one that has never written a counter.
 
 ## Figures

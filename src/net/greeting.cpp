@@ -1,5 +1,7 @@
 #include "net/greeting.hpp"
 
+#include <cstring>
+
 #include "base/threads.hpp"
 #include "net/connection.hpp"
 #include "net/tcp.hpp"
@@ -9,6 +11,8 @@ namespace {
 
 /// Its results are only for the loop's thread, while that runs.
 struct Greetings : Greeted {
+  std::set<Address> unanswered;  ///< Not even by the kernel.
+  std::set<Address> closed;
   std::atomic<std::size_t> ended = 0;
 };
 
@@ -27,6 +31,8 @@ class Greeter final : public Connection {
     dialing_ = dial(*loop(), address_, Dscp().control, [this](Result<std::unique_ptr<Stream>> stream) {
       const auto self = shared_from_this();
       dialing_.reset();
+      if (!stream.ok() && stream.failure().message.find(std::strerror(ECONNREFUSED)) != std::string::npos)
+        greetings_.closed.insert(address_);
       stream.ok() ? attach(std::move(stream.value())) : close(stream.failure());
     });
   }
@@ -41,7 +47,8 @@ class Greeter final : public Connection {
   }
   bool on_tick() override {
     if (age() < wait_) return true;
-    if (attached() && !greetings_.answers.contains(address_)) greetings_.silent.insert(address_);
+    if (!greetings_.answers.contains(address_))
+      (attached() ? greetings_.silent : greetings_.unanswered).insert(address_);
     close({Errc::unavailable, "no answer"});
     return true;
   }
@@ -66,12 +73,19 @@ Greeted greet(const std::set<Address>& addresses, std::string_view node_key, Mil
   Greetings greetings;
   Loops loops(1);
   const std::shared_ptr<Loop> loop = loops.next();
-  for (const Address& address : addresses)
+  // A port whose queue is full looks like a dead host's. Nothing can listen on port 0, so a live one refuses
+  // that.
+  std::set<Address> all = addresses;
+  for (const Address& address : addresses) all.insert({address.host, 0});
+  for (const Address& address : all)
     loop->post(
         [&, address] { std::make_shared<Greeter>(loop, identity, address, greetings, wait)->start(); });
-  while (greetings.ended < addresses.size() && sleep_for(10ms, stop)) continue;
+  while (greetings.ended < all.size() && sleep_for(10ms, stop)) continue;
   loops.stop();
   check_stop(stop);
+  for (const Address& address : greetings.unanswered) {
+    if (greetings.closed.contains({address.host, 0})) greetings.silent.insert(address);
+  }
   return {std::move(greetings.answers), std::move(greetings.silent)};
 }
 

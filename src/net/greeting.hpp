@@ -13,7 +13,7 @@ namespace cairn::net {
 struct Greeted {
   /// The servers that have proved that they have the key. One of another protocol version has no name.
   std::map<Address, Caller> answers;
-  /// The ports that took the connection and then said nothing, as a paused process's do.
+  /// The ports of live hosts that neither refused the connection nor said anything, as a paused process's do.
   std::set<Address> silent;
 };
 

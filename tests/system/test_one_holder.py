@@ -1,6 +1,7 @@
 """Of the clusters on one archive, or on an archive and its copy, only one acknowledges commits."""
 
 import re
+import socket
 import subprocess
 import sys
 import time
@@ -126,8 +127,17 @@ def test_a_holder_that_cannot_write_its_archive_is_not_replaced(start: Start, tm
     check(old, "r", 2, KiB)
 
 
-@pytest.mark.parametrize("dead", [0, 2])
-def test_a_paused_holder_is_not_replaced_and_loses_nothing(start: Start, tmp_path: Path, dead: int) -> None:
+def fill_listen_queues(cluster: Cluster) -> None:
+    """As its waiting clients would in time. The kernel then ignores the next."""
+    for port in re.findall(r"127.0.0.1:(\d+)", (cluster.dir / "client.toml").read_text()):
+        with pytest.raises(TimeoutError):
+            while True:
+                socket.create_connection(("127.0.0.1", int(port)), timeout=1).close()
+
+
+@pytest.mark.parametrize(("dead", "full"), [(0, False), (2, False), (0, True)])
+def test_a_paused_holder_is_not_replaced_and_loses_nothing(start: Start, tmp_path: Path, dead: int,
+                                                           full: bool) -> None:
     archive = tmp_path / "archive"
     old = with_one_version(start, archive)
     behind_a_mount(old, archive, "--bind", archive)
@@ -135,6 +145,8 @@ def test_a_paused_holder_is_not_replaced_and_loses_nothing(start: Start, tmp_pat
     new = start(*SMALL, "--archive", archive)
     with old.paused(*NODES[dead:]):
         old.kill(*NODES[:dead])
+        if full:
+            fill_listen_queues(old)
         said = new.run("recover", "--yes", code=REFUSED).err
     assert f"looks paused: {len(NODES) - dead} of its ports" in said and "--even-if-paused" in said
     old.kill(*NODES[dead:])

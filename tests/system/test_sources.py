@@ -92,13 +92,15 @@ def test_a_restore_counts_for_the_next_save_of_its_folder(shared: Cluster, run: 
                             for what in ("1 link", "restart link", "1 plot", "1 link --look"))
     said = script(shared, tmp_path, f"cd {tmp_path}; {save}; {save}; {old}; {save}", REFUSED).err
     assert "versions 1 and 2" in said
+    restart = f"cairn restore {run} restart input --take-over"
+    assert "versions 1 and 2" in script(shared, tmp_path, f"cd {tmp_path}; {restart}; {save}", REFUSED).err
     # It blesses no save.
     said = script(shared, tmp_path, f"cd {tmp_path}; {new}; {save}", REFUSED).err
     assert "neither saved nor read" in said
     script(shared, tmp_path, f"""cd {tmp_path}; cairn restore {run} restart input
                                  {plot}; {look}; {save}
                                  {old}; {new}; {save}
-                                 {old}; cairn restore {run} restart input --take-over; {save}
+                                 {old}; {save} --history trust
                                  {old}; rm -r state; cp -r input state; {save}
                                  {old}; {save} --from 1 --history branch; {save}""")
     assert [entry["parent"] for entry in shared.json("ls", run)] == [None, 1, 2, 3, 4, 5, 1, 7]

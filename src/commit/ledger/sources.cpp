@@ -218,7 +218,6 @@ void note_read(Ledger& ledger, const query::DidRead& read, const std::string& us
   if (read.meeting != 0 && !whole) return;
 
   const Ledger::Run& run = ledger.run(read.run);
-  if (read.as == restart) forget_folders_before(ledger, read.run, UINT64_MAX);
   if (read.folder != 0) {
     Reads filled = of_folder(read.folder);
     filled.taken[read.txn] = ledger.last_order();

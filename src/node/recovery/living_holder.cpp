@@ -34,7 +34,7 @@ void demand_holder_is_gone(const std::optional<archive::Counter>& counter, const
   // Silence proves no name, and another program may have got one of the ports, but hardly half of them.
   if (even_if_paused || silent.empty() || 2 * silent.size() < counter->addresses.size()) return;
   fail(Errc::refused,
-       "{} holds this archive, and looks paused: {} of its ports, such as {}, take connections and say "
+       "{} holds this archive, and looks paused: {} of its ports, such as {}, are open and say "
        "nothing. So nothing was replaced. Let it go on, or to give up its unpersisted commits, end it or add "
        "--even-if-paused",
        describe(*counter), silent.size(), printable(to_string(*silent.begin())));
