@@ -16,7 +16,7 @@
 namespace cairn::object_service {
 namespace {
 
-constexpr std::size_t most_connections = 4096;
+constexpr std::size_t most_connections = 16384;  // A thousand nodes keep 6,000.
 constexpr int acceptors = 8;
 
 /// Waits until one is free.
