@@ -112,10 +112,16 @@ void Leader::advance(Calls& calls, Millis now) {
   if (acknowledged_.stamp == head_.stamp) begin_next(calls);
 
   const Ticket confirm_after = operation_ ? operation_->confirm_after : 0;
-  for (auto& [node, follower] : followers_) {
-    if (!follower.ready()) continue;
+  // It runs for each answer, so it must not look at all nodes.
+  Nodes holders = wanted_;
+  for (const Nodes* set : {&head_.seats.current, &head_.seats.next}) holders.insert(set->begin(), set->end());
+  holders.insert(self_);
+  for (const NodeId node : holders) {
+    const auto found = followers_.find(node);
+    if (found == followers_.end() || !found->second.ready()) continue;
+    Follower& follower = found->second;
     const bool seated = head_.seats.contains(node);
-    if (seated || node == self_ || wanted_.contains(node)) replicate(node, follower, calls);
+    replicate(node, follower, calls);
     if (seated && confirm_after != 0 && follower.confirmed <= confirm_after)
       check(node, follower, calls, now);
   }

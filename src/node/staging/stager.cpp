@@ -82,7 +82,7 @@ Stager::Stager(Resources& node, ShardService& shards, ArchiveWatch& watch, net::
     take_order(order, call, verify_orders_, [this](const format::SegmentRef&, Millis patience) {
       watch_.demand_usable();
       const commit::LogHealth log =
-          node_.session.ask(commit::query::Health{}, {patience, node_.stop()}).health.log;
+          node_.session.ask(commit::query::Health{.only_log = true}, {patience, node_.stop()}).health.log;
       if (const auto gap = archive::find_gap(*node_.archive, log.start, log.end, fetch_patience(patience)))
         fail(Errc::corrupt, "the archive's log has a gap at entry {}, which the cluster will mend", *gap);
       archive::scan_log(
