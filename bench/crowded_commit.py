@@ -17,6 +17,7 @@ import time
 from pathlib import Path
 
 PORT = 7400
+SHOWN = "late_entries", "repeated", "keys_s", "merge_s", "store_s", "commit_s", "catalog_s"
 CASES = {"first": (2000, 0), "together": (0, 0), "late host": (2000, 0), "late shards": (0, 2000)}
 """For how many milliseconds the last home's ranks go on writing, and their last shards are on their way."""
 
@@ -57,8 +58,9 @@ def print_phases(logs: Path, since: dict[Path, int]) -> None:
         since[log] = len(lines)
     for kind in "index", "commit":
         rows = [event for event in events if event["event"] == kind]
-        for phase in (name for name in (rows[0] if rows else ()) if name.endswith("_s")):
-            print(f"  {kind} {phase[:-2]}:", *(f"{(row.get(phase) or 0) * 1e3:.0f}" for row in rows))
+        for phase in (name for name in (rows[0] if rows else ()) if name in SHOWN):
+            scale = 1000 if phase.endswith("_s") else 1
+            print(f"  {phase.replace('_s', ', ms')}:", *(f"{row[phase] * scale:.0f}" for row in rows))
 
 
 def measure(args: argparse.Namespace, folder: Path, stack: contextlib.ExitStack) -> None:

@@ -57,3 +57,7 @@ The simulated ranks have no shards, so the check of 1,000 groups' holders is not
 ## Checked
 
 On 72 nodes, 240 real ranks wrote a version, and 96,000 keys on that as a base, through 32 hubs. Both read back whole, and a key that two ranks wrote aborted a third with their numbers. No test in the suites has that many nodes.
+
+## On real machines
+
+**The question, written before the run.** One machine cannot time 100,000 ranks on 1,000 nodes, as their work shares its cores. On 32 machines of 8 cores, where does the time after the last rank go, and how much of it ends when the keys are gathered ahead?

@@ -63,6 +63,7 @@ struct CommitOptions {
   std::uint64_t versions = 7;
   std::uint32_t late_ms = 0;    ///< One home's ranks have their keys so long after all others have finished,
   std::uint32_t flight_ms = 0;  ///< and the last finishes so long after that.
+  bool on_bases = false;
   /// With several processes, each has the ranks of every `parts`th home.
   std::uint32_t part = 0;
   std::uint32_t parts = 1;

@@ -44,15 +44,17 @@ double meet(const CommitOptions& options) {
 class Household {
  public:
   Household(client::Context& context, NodeId home, const std::string& run, VersionId version,
-            const MeshOptions& mesh)
+            const MeshOptions& mesh, bool on_base)
       : context_(context),
         home_(home),
         version_(version),
         mesh_(mesh),
+        erasures_(on_base ? std::optional(client::Erasures()) : std::nullopt),
         decided_(divide_up(mesh.ranks - home, context.session.links.size())) {
     for (std::uint32_t rank = home; rank < mesh.ranks; rank += context.session.links.size()) {
       commit::Report report{.run = run, .job = "job"};
       report.writing = {version, 0, rank, mesh.ranks, {.deadline = crowd_patience}};
+      if (on_base) report.writing->options.base = version - 1;
       seats_.emplace_back(context.home, std::move(report), [this] { decided_.count_down(); });
     }
   }
@@ -115,7 +117,7 @@ class Household {
       list.extend(list.add_block(Mesh::key(key), {}), place_of(key) / frame_words,
                   place_of(key) % frame_words * sizeof key, sizeof key);
     });
-    const client::SortedKeys keys = list.sort(rank, seat.party());
+    const client::SortedKeys keys = list.sort(rank, seat.party(), erasures_);
     commit::Receipt receipt{.totals = std::exchange(totals_, {}), .holdings = holdings_, .early = true};
     receipt.totals.blocks = list.blocks();
     receipt.totals.bytes = list.blocks() * sizeof(std::uint64_t);
@@ -136,6 +138,7 @@ class Household {
   const NodeId home_;
   const VersionId version_;
   const Mesh mesh_;
+  const std::optional<client::Erasures> erasures_;
   format::SegmentRef segment_;
   std::vector<commit::Holding> holdings_;
   commit::Totals totals_;
@@ -175,7 +178,8 @@ void run_commits(const std::filesystem::path& cluster, const MeshOptions& mesh,
   for (VersionId version = 1; version <= options.versions; ++version) {
     const double began = meet(options);
     std::deque<Household> homes;
-    for (auto& [node, context] : contexts) homes.emplace_back(context, node, options.run, version, mesh);
+    for (auto& [node, context] : contexts)
+      homes.emplace_back(context, node, options.run, version, mesh, options.on_bases && version > 1);
     for (Household& home : homes) home.await_admission();
     const double admitted = meet(options);
     ParallelFor crew(4);

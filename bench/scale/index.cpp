@@ -48,7 +48,7 @@ std::unique_ptr<format::Cursor> whole_list(const node::KeySpool& shelf, std::uin
   format::RunBuilder all;
   for (std::optional<std::string> from = ""; from;) {
     protocol::KeyPage page = shelf.fetch({list, *from, "", 64 * KiB});
-    for (const auto entries = format::view_run(page.run); entries->next();)
+    for (const auto entries = node::read_page(page, *from, ""); entries->next();)
       all.add(entries->key(), entries->value());
     from = page.next;
   }

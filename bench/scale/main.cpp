@@ -87,6 +87,7 @@ int main(int argc, char** argv) try {
   crowd->add_option("--versions", commits.versions)->check(CLI::PositiveNumber);
   crowd->add_option("--late-ms", commits.late_ms, "How long one home's ranks write after all others");
   crowd->add_option("--flight-ms", commits.flight_ms, "How long the last rank's last shards take");
+  crowd->add_flag("--on-bases", commits.on_bases, "Write each version over the one before");
   crowd->add_option("--part", commits.part, "These three are for crowded_commit.py");
   crowd->add_option("--parts", commits.parts)->check(CLI::PositiveNumber);
   crowd->add_option("--sockets", commits.sockets);

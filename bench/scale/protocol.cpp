@@ -71,15 +71,23 @@ struct Writer {
   }
 };
 
+constexpr std::uint32_t nodes_per_host = 4;
+
 class Lab {
  public:
   Lab(std::uint32_t writers, std::uint32_t nodes) : nodes_(nodes), to_relay_(nodes), from_writers_(nodes) {
     Ledger ledger({});
-    found(ledger, {}, Membership(nodes));
+    Membership members(nodes);
+    for (NodeId node = 0; node < nodes; ++node)
+      members[node].host = fmt::format("node{:04}", node / nodes_per_host);
+    found(ledger, {}, members);
     store(ledger.take_changes());
     for (NodeId node = 0; node < nodes; ++node) relays_.emplace_back(node, mix(node + 1), lease);
     take_office();
-    for (int i = 0; i < 500; ++i) tick();
+    for (int i = 0; i < 1500; ++i) tick();
+    fmt::print("the coordinator's start: {:.0f} ms of CPU, and {:.0f} in its longest step\n",
+               coordinator_tally_.cpu_s * 1e3, coordinator_tally_.longest_s * 1e3);
+    coordinator_tally_ = relay_tally_ = {};
     // They know the map from their last checkpoint.
     for (std::uint32_t rank = 0; rank < writers; ++rank) {
       const Report report{mix(rank + 1),
@@ -205,7 +213,7 @@ class Lab {
   }
 
   void hear(Writer& writer, const VerdictNotice& notice) {
-    if (notice.map) writer.notice.map = notice.map->stamp;
+    if (notice.map) writer.notice.map = notice.map->get().stamp;
     writer.notice.report.renew(notice.date);
     if (!notice.verdict || (writer.verdict && writer.verdict->final())) return;
     if (!notice.verdict->ending.ok()) raise(notice.verdict->ending);
@@ -283,7 +291,6 @@ class Lab {
     }
     move_coordinator();
     ++now_;
-    if (writers_.empty()) coordinator_tally_ = relay_tally_ = {};
   }
 
   const std::uint32_t nodes_;

@@ -26,6 +26,8 @@ class Coordinator {
   void pass(Millis elapsed);
   /// Takes a node's latest signs, for the next `pass`.
   void note(NodeId node, Signs signs) { state_.roster.note(node, signs); }
+  /// The node has refused a call of this term, which then does not wait for its report.
+  void excuse(NodeId node) { gone_.insert(node); }
   Millis lag() const { return state_.roster.lag(); }
   /// The time since 1970, for the records.
   void set_wall_clock(Millis wall);
@@ -76,7 +78,8 @@ class Coordinator {
 
   bool stored_doubt_ = state_.doubt != catalog::Doubt::none;  ///< No write has ended it yet.
   std::vector<PartyId> unread_;  ///< Parties whose reports came before it was admitting.
-  std::set<NodeId> behind_;      ///< Nodes whose last batch did not hold all that they have to say.
+  std::set<NodeId> gone_;
+  std::set<NodeId> behind_;  ///< Nodes whose last batch did not hold all that they have to say.
   std::map<NodeId, std::uint64_t> listed_up_to_;  ///< By order, for those that lack the rest.
   std::vector<std::pair<Ticket, Ask>> asked_;
   std::optional<std::uint64_t> verdicts_flush_;  ///< The flush that those verdicts wait for.

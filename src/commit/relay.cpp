@@ -49,6 +49,10 @@ bool Relay::Entry::keyed() const {
   return !receipt.keys.empty() || (has_keys && revised == receipt.revised);
 }
 
+bool Relay::Entry::is_rank_of(TxnId txn) const {
+  return report && report->writing && (report->writing->txn == txn || (verdict && verdict->txn == txn));
+}
+
 void Relay::follow(Term term) {
   if (term <= term_) return;
   term_ = term;
@@ -83,7 +87,7 @@ void Relay::receive(NodeUpdate ruling) {
   halted_ = std::move(ruling.halted);
   holdup_ = halted_.empty() ? ruling.holdup : Holdup::none;
   if (ruling.serving && halted_.empty() && holdup_ == Holdup::none) unserved_for_ = 0ms;
-  if (ruling.map) map_.update(std::move(*ruling.map));
+  if (ruling.map) map_.update(ruling.map->get());
 
   for (auto& [party, verdict] : ruling.verdicts) {
     const auto others = std::exchange(verdict.others, {});
@@ -91,6 +95,12 @@ void Relay::receive(NodeUpdate ruling) {
     for (const auto& [other, allowed] : others) {
       verdict.allowed = allowed;
       take_verdict(other, verdict);
+    }
+  }
+  for (const Verdict& verdict : ruling.commits) {
+    for (auto next = entries_.begin(); next != entries_.end();) {
+      const auto& [party, entry] = *next++;
+      if (entry.is_rank_of(verdict.txn)) take_verdict(party, verdict);
     }
   }
   for (const auto& [party, serial] : ruling.dismissed) {
@@ -280,6 +290,10 @@ Relay::Receipts Relay::receipts_of(const std::vector<PartyId>& writers,
   return all;
 }
 
+bool Relay::has_rank_of(TxnId txn) const {
+  return std::ranges::any_of(entries_, [txn](const auto& entry) { return entry.second.is_rank_of(txn); });
+}
+
 void Relay::recount(Entry& entry) {
   if (entry.counted && --stages_.at(*entry.counted) == 0) stages_.erase(*entry.counted);
   entry.counted.reset();
@@ -401,7 +415,8 @@ void Relay::notify(PartyId party, Entry& entry) {
   if (in_touch() && holdup_ != Holdup::none) notice.problem = explain(holdup_);
   notice.date = date();
   // Any notice may be dropped, and a writer must not be admitted with a map from before its version opened.
-  if (entry.map < map_.stamp) notice.map = map_.news_for(entry.map);
+  const bool done = entry.verdict && entry.verdict->final() && entry.verdict->ending.ok();
+  if (done ? map_.stamp.outdates(entry.map) : entry.map < map_.stamp) notice.map = news_(map_, entry.map);
   effects_.notices.emplace_back(entry.peer, std::move(notice));
 }
 

@@ -70,6 +70,8 @@ class Relay {
   /// Throws Unavailable if it lacks one of the receipts that a KeySource names, and Invalid if one makes no
   /// sense.
   Receipts receipts_of(const std::vector<PartyId>& writers, const std::set<PartyId>& revised) const;
+  /// Whether it is the home of some rank of that version.
+  bool has_rank_of(TxnId txn) const;
   std::size_t parties() const { return entries_.size(); }
 
  private:
@@ -92,6 +94,7 @@ class Relay {
 
     /// Whether the keys that go with its receipt are here.
     bool keyed() const;
+    bool is_rank_of(TxnId txn) const;
   };
 
   void restart_session();
@@ -139,6 +142,7 @@ class Relay {
   Millis lag_{0};
   std::string halted_;
   ClusterMap map_;
+  MapNews news_;
 
   std::map<PartyId, Entry> entries_;
   std::map<Stage, std::size_t> stages_;  ///< How many admitted ranks are at each.

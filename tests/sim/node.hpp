@@ -1,12 +1,17 @@
 // A buffer node around the real Relay. Stands for node::RelayHost, OutcomeHandler and MapStore.
 #pragma once
 
+#include "commit/protocol/holding_set.hpp"
 #include "commit/relay.hpp"
 #include "sim/office.hpp"
 
 namespace cairn::sim {
 
 class Rank;
+
+/// What so many rounds of a series have found: the keys, their holders, and whether boxes overlap.
+using Gathered =
+    std::map<std::pair<commit::Series, std::uint32_t>, std::tuple<Index, commit::HoldingSet, bool>>;
 
 class Node {
  public:
@@ -29,6 +34,7 @@ class Node {
   const commit::Relay& relay() const { return running_->relay; }
   Announcement followed() const { return {relay().term(), running_->coordinator}; }
   const std::map<commit::PartyId, Keys>& shelf() const { return running_->shelf; }
+  Gathered& gathered() { return running_->gathered; }
   AddressBook& book() { return running_->book; }
   /// Keeps the map on its disk, if it is news.
   void note(const commit::ClusterMap& map);
@@ -52,6 +58,7 @@ class Node {
     CoordinatorHost office;
     NodeId coordinator = 0;
     std::map<commit::PartyId, Keys> shelf;
+    Gathered gathered;
     std::map<commit::Relay::PeerId, std::pair<Rank*, std::uint64_t>> peers;
     std::map<commit::TaskId, std::shared_ptr<bool>> cancelled;
   };

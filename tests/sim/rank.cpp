@@ -78,7 +78,7 @@ void Rank::die(bool loudly) {
 }
 
 void Rank::hear(std::uint64_t stay, const commit::VerdictNotice& notice) {
-  if (notice.map) map_.update(*notice.map);
+  if (notice.map) map_.update(notice.map->get());
   if (stay != stay_) return;
   unanswered_.reset();
   date_ = notice.date;

@@ -57,15 +57,23 @@ class Work : public std::enable_shared_from_this<Work> {
     demand(keys.txn == task.txn, "P2: an index takes in the keys of another transaction");
     if (keys.flaw == Flaw::repeated_key) return {Errc::invalid, reason_for(Flaw::repeated_key)};
     overlap_ |= keys.flaw == Flaw::overlap;
-    index_.authors[keys.rank] = party;
+    demand(index_.authors.emplace(keys.rank, party).second, "an index takes in a rank's keys twice");
     std::ranges::copy(keys.segments, std::back_inserter(index_.segments));
     return {};
   }
 
   Status gather(const commit::BuildTask& task) {
+    if (task.round > 0) {
+      const auto earlier = node_.gathered().find({task.series, task.round});
+      if (earlier == node_.gathered().end())
+        return {Errc::unavailable, "the earlier rounds are unknown here"};
+      std::tie(index_, holdings_, overlap_) = earlier->second;
+      if (task.foreseen_entries == 0) ++world_.counts["builds after rounds"];
+    }
     std::vector<std::string> carried = task.keys;
     holdings_.add(task.holdings);
     for (const commit::KeySource& source : task.sources) {
+      if (source.writers.empty()) continue;
       if (!answers(source.home)) return {Errc::unavailable, "a home does not answer"};
       const Node& home = world_.node(source.home);
       auto receipts = attempt([&] { return home.relay().receipts_of(source.writers, source.revised); });
@@ -84,7 +92,7 @@ class Work : public std::enable_shared_from_this<Work> {
       const auto [party, keys] = serial::decode<std::pair<commit::PartyId, Keys>>(chunk);
       if (Status flaw = take_in(task, party, keys); !flaw.ok()) return flaw;
     }
-    if (!task.base) return {};
+    if (!task.base || task.foreseen_entries > 0) return {};
     const Index& base = world_.tiers.index(*task.base);
     if (const Errc code = read(base.segments.back()); code != Errc::ok)
       return {code, "the base has no index"};
@@ -98,6 +106,10 @@ class Work : public std::enable_shared_from_this<Work> {
     Tiers& tiers = world_.tiers;
     if (!flight_) {
       if (Status trouble = gather(task); !trouble.ok()) return TaskResult{std::move(trouble)};
+      if (task.foreseen_entries > 0) {
+        node_.gathered()[{task.series, task.round + 1}] = {index_, holdings_, overlap_};
+        return TaskResult{};
+      }
       client::Placer placer(map(), [](NodeId) { return false; }, world_.random.next() >> 1);
       const auto own = tiers.place(placer, map(), task.txn, 4 * KiB);
       if (!own) return failed(Errc::unavailable, "fewer than three nodes are up");

@@ -151,6 +151,7 @@ class NodeSessions {
 
   std::vector<Node> nodes_;
   ClusterMap map_;
+  MapNews news_;
   std::set<NodeId> set_aside_;  ///< They count as down while their disks hang, or others cannot reach them.
   std::uint64_t upheavals_ = 1;
   std::uint64_t told_upheavals_ = 0;

@@ -196,7 +196,13 @@ void Parties::tell_first(const std::vector<PartyId>& ids, const Verdict& verdict
     if (i + ahead < ids.size()) parties_.fetch_slot(ids[i + ahead]);
     auto& slot = parties_.slot_of(ids[i]);
     if (!slot.value || std::exchange(slot.ending, true)) continue;
-    append_verdict(roster_.ruling(slot.home).verdicts, slot.id, verdict);
+    NodeUpdate& ruling = roster_.ruling(slot.home);
+    // The ranks of a version that commits have all been admitted, so their homes know them by it.
+    if (!verdict.ending.ok()) {
+      append_verdict(ruling.verdicts, slot.id, verdict);
+    } else if (ruling.commits.empty() || ruling.commits.back().txn != verdict.txn) {
+      ruling.commits.push_back(verdict);
+    }
     ending_.push_back(slot.id);
   }
 }

@@ -29,6 +29,7 @@ void UpdateQueue::push(NodeUpdate ruling) {
   NodeUpdate& first = waiting_.emplace_back(Piece{std::move(ruling)}).ruling;
   // In the order in which a node takes them in.
   deal(first, &NodeUpdate::verdicts);
+  deal(first, &NodeUpdate::commits);
   deal(first, &NodeUpdate::dismissed);
   deal(first, &NodeUpdate::copies);
   deal(first, &NodeUpdate::started);

@@ -58,6 +58,7 @@ void RankSet::update(const Report& report, NodeId home) {
     admit(writing.rank);
   }
   Rank& rank = at(writing.rank);
+  rank.home = home;
   rank.progressed = progressed(rank);
   queued_ += static_cast<int>(writing.queued) - static_cast<int>(std::exchange(rank.queued, writing.queued));
   if (std::exchange(rank.progress, writing.progress) != writing.progress || fresh) rank.progressed = clock_;
@@ -86,7 +87,7 @@ void RankSet::update(const Report& report, NodeId home) {
   }
   const Receipt& given = *writing.receipt;
   if (rank.finished && given.early) unfinish(writing.rank);
-  if (!std::exchange(rank.keys_at, home)) ++with_keys_;
+  if (!std::exchange(rank.has_keys, true)) ++with_keys_;
   rank.receipt = {.totals = given.totals,
                   .index_entries = given.index_entries,
                   .holdings = given.holdings,
@@ -108,7 +109,7 @@ void RankSet::note_read(std::uint32_t number) {
 
 bool RankSet::unfinish(std::uint32_t number) {
   Rank& rank = at(number);
-  if (!std::exchange(rank.keys_at, std::nullopt)) return false;
+  if (!std::exchange(rank.has_keys, false)) return false;
   --with_keys_;
   if (!std::exchange(rank.finished, false)) return true;
   --finished_;

@@ -27,8 +27,9 @@ class RankSet {
     std::uint64_t stored = 0;
     bool held = false;
     bool finished = false;
-    std::optional<NodeId> keys_at;  ///< The home that holds them.
-    Receipt receipt;                ///< The last that it has handed in, without its last holdings.
+    bool has_keys = false;  ///< At its home.
+    NodeId home = 0;
+    Receipt receipt;  ///< The last that it has handed in, without its last holdings.
     std::uint64_t keys_digest = 0;
     bool queued = false;
     bool has_read = false;  ///< And has not finished. See query::HasRead.
@@ -61,6 +62,7 @@ class RankSet {
   bool all_have_keys() const { return with_keys_ == size_; }
   /// Tells the keys that the ranks have last handed in from any others.
   std::uint64_t keys_digest() const { return keys_digest_; }
+  std::uint32_t finished() const { return finished_; }
   bool all_finished() const { return finished_ == size_; }
   /// It has no effect on a rank that is absent or has finished.
   void note_read(std::uint32_t rank);

@@ -7,11 +7,18 @@
 
 namespace cairn::protocol {
 
+/// Entries of a list, as a run or as the chunks in which it is kept. Those may reach beyond the page.
+struct KeyPage {
+  std::string run;
+  std::optional<std::string> next;  ///< Where to go on, unless the range is used up.
+  std::vector<std::string> chunks;
+};
+
 struct MergedKeys {
   std::uint64_t list = 0;  ///< Names the list at its home.
   std::vector<std::string> samples;
   std::vector<commit::Holding> holdings;  ///< Those of the writers' receipts, joined.
-  std::optional<std::string> run;         ///< The whole list, if it is short and no samples were wanted.
+  std::optional<KeyPage> first;           ///< If no samples were wanted.
 };
 
 /// Has a home merge those writers' entries into one list, and return about every `stride`th key, or none.
@@ -24,11 +31,7 @@ struct MergeKeys {
   std::uint64_t ranges = 0;                   ///< About so many will fetch from the list,
   std::uint64_t page_bytes = 0;               ///< and so much at a time.
   std::vector<commit::KeySource> neighbours;  ///< For a hub. Their entries and holdings join its own.
-};
-
-struct KeyPage {
-  std::string run;
-  std::optional<std::string> next;  ///< Where to go on, unless the range is used up.
+  commit::Series series;
 };
 
 /// About the first `bytes` of a merged list's entries with `from` <= key < `to`. An empty `to` has no end.
@@ -53,14 +56,29 @@ struct BuiltRange {
   std::optional<format::FrameRef> array_list;  ///< In place of `arrays`, if they would crowd a message.
 };
 
+/// A node, and a merged list that it has.
+using RemoteList = std::pair<NodeId, std::uint64_t>;
+
+/// The entries with `from` <= key < `to`, in the lists that each round of gathering has made.
+struct KeyRange {
+  commit::Series series;
+  std::vector<std::vector<RemoteList>> rounds;
+  std::string from;
+  std::string to;
+};
+
+/// Has the node that will build a range fetch its entries now. It may be lost.
+struct FetchRange {
+  static constexpr std::uint16_t type = 103;
+  KeyRange keys;
+};
+
 /// Builds and stores the index pages for one range of keys.
 struct BuildRange {
   static constexpr std::uint16_t type = 102;
   using Reply = BuiltRange;
   TxnId txn = TxnId::none;
-  std::vector<std::pair<NodeId, std::uint64_t>> lists;  ///< Each home's merged list.
-  std::string from;
-  std::string to;
+  KeyRange keys;
   std::optional<format::FrameRef> base;  ///< The root of the base's index.
   /// The leader's. An earlier one may have a retired node in a slot that is another's now.
   commit::MapStamp map;

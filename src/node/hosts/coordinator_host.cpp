@@ -225,6 +225,12 @@ void CoordinatorHost::hold(const catalog::Claim& claim, const std::stop_token& s
   relay_.follow({claim.term, node_.self});
   for (const NodeId node : present_nodes(members)) {
     node_.links().channel(node, Lane::small)->notify(net::pack(Announce{claim.term, node_.self}));
+    if (cold_start) continue;
+    // Those that have died with its predecessor would hold the term up for seconds.
+    node_.links().call(node, Lane::small, FindCoordinator{}, {longest_patience, longest_patience},
+                       [term = std::weak_ptr(held), node](const auto& answer) {
+                         if (const auto host = answer.ok() ? nullptr : term.lock()) host->excuse(node);
+                       });
   }
   held->serve(catalog_, stop);
   catalog_.require_term();  // A hand-over may be done before the next tick, and is then the true reason.

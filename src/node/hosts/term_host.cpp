@@ -44,6 +44,10 @@ void TermHost::disconnected(std::uint64_t peer) {
   });
 }
 
+void TermHost::excuse(NodeId node) {
+  post([this, node] { coordinator_.excuse(node); });
+}
+
 void TermHost::ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply) {
   post([this, ask = std::move(ask), peer, reply = std::move(reply)]() mutable {
     lived_.hear(ask.sent);

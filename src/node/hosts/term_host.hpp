@@ -23,6 +23,7 @@ class TermHost : public std::enable_shared_from_this<TermHost> {
   /// These are safe on any thread.
   void receive(commit::Batch batch, std::shared_ptr<net::Peer> peer);
   void disconnected(std::uint64_t peer);
+  void excuse(NodeId node);
   void ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply);
   /// Why it has been silent for a while, if it has.
   std::string problem() const;

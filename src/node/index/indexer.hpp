@@ -4,7 +4,9 @@
 
 #include "client/segments/memory_pool.hpp"
 #include "node/common/resources.hpp"
-#include "node/index/key_spool.hpp"
+#include "node/index/range_keys.hpp"
+#include "node/index/range_race.hpp"
+#include "node/index/ranges.hpp"
 
 namespace cairn::node {
 
@@ -20,20 +22,10 @@ class Indexer {
   void stop();
 
  private:
-  /// A range that some node builds. Its links come ahead, so that the root is stored beside its pages.
-  struct Order {
-    using Reply = Result<protocol::BuiltRange>;
-
-    std::once_flag told;
-    std::promise<Reply> merged;  ///< Or stored, if that is heard first.
-    std::promise<Reply> stored;
-
-    void tell(const Reply& reply) {
-      std::call_once(told, [&] { merged.set_value(reply); });
-    }
-  };
-
-  std::shared_ptr<Order> order(NodeId builder, const protocol::BuildRange& range);
+  /// Starts from what the earlier rounds of its series have left here.
+  RangePlan plan_for(const commit::BuildTask& task);
+  void keep(RangePlan plan);
+  std::shared_ptr<RangeRace> start_race(const RangePlan& plan, std::vector<protocol::BuildRange> ranges);
   /// Has the nodes check the boxes that no range could check alone.
   void check_boxes(TxnId txn, const format::FrameRef& root, std::vector<format::Suspects> suspects);
 
@@ -41,7 +33,9 @@ class Indexer {
   const OpenReceipts open_receipts_;
   client::MemoryPool memory_{node_.memory.index_pages};
   std::mutex mutex_;
-  std::map<std::pair<TxnId, std::uint32_t>, std::weak_ptr<Order>> orders_;  ///< By their pages' nonces.
+  std::deque<std::shared_ptr<const RangePlan>> plans_;  ///< The latest of a few versions.
+  std::vector<std::weak_ptr<RangeRace>> races_;
+  RangeKeys keys_;
   // A range waits for pages of keys, which wait for nothing.
   Pool key_pages_{4};
   Pool gatherings_{4};  ///< They wait for other nodes' `ranges_`.

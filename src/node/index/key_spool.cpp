@@ -52,7 +52,43 @@ class Sampler {
   std::size_t bytes_ = 0;
 };
 
+/// The entries with `from` <= key < `to` in the runs that `next_run` gives, until it gives none.
+class RangeCursor : public format::Cursor {
+ public:
+  using NextRun = std::function<std::unique_ptr<format::Cursor>()>;
+
+  RangeCursor(NextRun next_run, std::string from, std::string to)
+      : next_run_(std::move(next_run)), from_(std::move(from)), to_(std::move(to)) {}
+
+  bool next() override {
+    do {
+      while (run_ && run_->next()) {
+        if (from_.empty() || run_->key() >= from_) return from_.clear(), to_.empty() || run_->key() < to_;
+      }
+      run_ = next_run_();
+    } while (run_);
+    return false;
+  }
+  std::string_view key() const override { return run_->key(); }
+  std::string_view value() const override { return run_->value(); }
+
+ private:
+  NextRun next_run_;
+  std::string from_;
+  std::string to_;
+  std::unique_ptr<format::Cursor> run_;
+};
+
 }  // namespace
+
+std::unique_ptr<format::Cursor> read_page(protocol::KeyPage page, std::string from, std::string to) {
+  if (page.chunks.empty()) return format::read_run(std::move(page.run));
+  auto next_run = [chunks = std::move(page.chunks), next = std::size_t{0}]() mutable {
+    return next < chunks.size() ? client::read_chunk(chunks[next++]) : nullptr;
+  };
+  return std::make_unique<RangeCursor>(std::move(next_run), std::move(from),
+                                       page.next.value_or(std::move(to)));
+}
 
 /// Chunks in key order.
 class KeySpool::List {
@@ -84,9 +120,10 @@ class KeySpool::List {
     return std::max<std::size_t>(found - chunks_.begin(), 1) - 1;
   }
 
-  std::unique_ptr<format::Cursor> read(std::size_t number) const {
+  const std::string& first_key(std::size_t number) const { return chunks_[number].first_key; }
+  std::string read(std::size_t number) const {
     const Chunk& chunk = chunks_[number];
-    if (chunk.kept.size() == chunk.length) return client::read_chunk(chunk.kept);
+    if (chunk.kept.size() == chunk.length) return chunk.kept;
     std::string run(chunk.length, '\0');
     const DiskCall call;
     try {
@@ -95,7 +132,7 @@ class KeySpool::List {
       shelf_.read_failed_ = Clock::now();
       throw;
     }
-    return client::read_chunk(run);
+    return run;
   }
 
  private:
@@ -130,31 +167,6 @@ class KeySpool::List {
   Descriptor file_;
   std::atomic<std::uint64_t> file_bytes_ = 0;
   bool refused_ = false;
-};
-
-/// A list's entries with key >= `from`.
-class KeySpool::ListCursor : public format::Cursor {
- public:
-  ListCursor(std::shared_ptr<const List> list, std::string_view from)
-      : list_(std::move(list)), next_chunk_(list_->seek(from)), from_(from) {}
-
-  bool next() override {
-    for (;;) {
-      while (run_ && run_->next()) {
-        if (from_.empty() || run_->key() >= from_) return from_ = {}, true;
-      }
-      if (next_chunk_ == list_->size()) return false;
-      run_ = list_->read(next_chunk_++);
-    }
-  }
-  std::string_view key() const override { return run_->key(); }
-  std::string_view value() const override { return run_->value(); }
-
- private:
-  std::shared_ptr<const List> list_;
-  std::size_t next_chunk_;
-  std::string_view from_;
-  std::unique_ptr<format::Cursor> run_;
 };
 
 bool KeySpool::put(protocol::PutKeys message) {
@@ -215,12 +227,28 @@ bool KeySpool::has_all(commit::PartyId writer) const {
 void KeySpool::forget(commit::PartyId writer) {
   const std::lock_guard lock(mutex_);
   if (auto gone = writers_.extract(writer)) discard(std::move(gone.mapped().list));
-  drop_merged_with(writer);
 }
 
-void KeySpool::drop_merged_with(commit::PartyId writer) {
+void KeySpool::keep_merged(const std::function<bool(TxnId)>& wanted) {
+  const std::lock_guard lock(mutex_);
+  drop_merged([&](const commit::Series& series) { return !wanted(series.txn); });
+}
+
+void KeySpool::add_merged(std::uint64_t list, Merged merged) {
+  const std::lock_guard lock(mutex_);
+  const commit::Series own = merged.series;
+  merged_[list] = std::move(merged);
+  commit::Series latest = own;
+  for (const auto& [id, other] : merged_) {
+    if (other.series.txn == own.txn) latest = std::max(latest, other.series);
+  }
+  drop_merged([&](const commit::Series& series) { return series.txn == own.txn && series < latest; });
+  if (own < latest) fail(Errc::unavailable, "a later build of the index has begun");
+}
+
+void KeySpool::drop_merged(const std::function<bool(const commit::Series&)>& ended) {
   for (auto entry = merged_.begin(); entry != merged_.end();) {
-    if (std::ranges::binary_search(entry->second.writers, writer)) {
+    if (ended(entry->second.series)) {
       for (auto& list : entry->second.lists) discard(std::move(list));
       entry = merged_.erase(entry);
     } else {
@@ -237,7 +265,12 @@ void KeySpool::discard(std::shared_ptr<const List> list) {
 
 std::unique_ptr<format::Cursor> KeySpool::entries_of(const Lists& lists, std::string_view from) {
   std::vector<std::unique_ptr<format::Cursor>> inputs;
-  for (const auto& list : lists) inputs.push_back(std::make_unique<ListCursor>(list, from));
+  for (const auto& list : lists) {
+    auto next_run = [list, next = list->seek(from)]() mutable {
+      return next < list->size() ? client::read_chunk(list->read(next++)) : nullptr;
+    };
+    inputs.push_back(std::make_unique<RangeCursor>(std::move(next_run), std::string(from), ""));
+  }
   return format::merge(std::move(inputs));
 }
 
@@ -255,12 +288,10 @@ KeySpool::Lists KeySpool::lists_of(const protocol::MergeKeys& request) const {
 
 protocol::MergedKeys KeySpool::merge(const protocol::MergeKeys& request, const std::stop_token& stop,
                                      std::vector<std::unique_ptr<format::Cursor>> neighbours) {
-  if (request.writers.empty()) fail(Errc::invalid, "there are no writers whose keys could be merged");
   std::unique_lock lock(mutex_);
-  Merged merged{request.writers, lists_of(request)};
+  Merged merged{request.series, lists_of(request)};
   lock.unlock();
 
-  std::ranges::sort(merged.writers);
   protocol::MergedKeys reply{random_u64()};
   Sampler sampler(request.stride, reply.samples);
   std::uint64_t all_chunks = 0;
@@ -275,46 +306,73 @@ protocol::MergedKeys KeySpool::merge(const protocol::MergeKeys& request, const s
       std::min(all_chunks / std::max<std::uint64_t>(request.ranges, 1),
                std::min(request.page_bytes, largest_page_bytes) / client::key_chunk_bytes);
   const bool fetched_once = request.stride == 0 && all_bytes <= request.page_bytes / 2;
-  if (neighbours.empty() && (fetched_once || chunks_per_fetch >= 2 * merged.lists.size())) {
-    for (const auto& list : merged.lists) list->sample(sampler);
-  } else {
-    const auto list = std::make_shared<List>(*this);
-    client::ChunkWriter chunks([&](protocol::KeyChunk chunk) {
-      check_stop(stop);
-      list->add(std::move(chunk));
-    });
+  if (!neighbours.empty() || (!fetched_once && chunks_per_fetch < 2 * merged.lists.size())) {
     neighbours.push_back(entries_of(merged.lists, {}));
-    for (const auto entries = format::merge(std::move(neighbours)); entries->next();) {
-      chunks.add(entries->key(), entries->value());
-      sampler.add(entries->key(), 1);
-    }
-    chunks.finish();
-    merged.lists = {list};
+    merged.lists = {list_of(*format::merge(std::move(neighbours)), stop,
+                            [&](std::string_view key) { sampler.add(key, 1); })};
+  } else {
+    for (const auto& list : merged.lists) list->sample(sampler);
   }
-
-  lock.lock();
-  // Nothing would end the list if its writers were forgotten meanwhile. It replaces an earlier try's.
-  lists_of(request);
-  for (const commit::PartyId writer : request.writers) drop_merged_with(writer);
-  merged_[reply.list] = std::move(merged);
+  add_merged(reply.list, std::move(merged));
   return reply;
+}
+
+std::shared_ptr<const KeySpool::List> KeySpool::list_of(format::Cursor& entries, const std::stop_token& stop,
+                                                        const auto& visit) {
+  auto list = std::make_shared<List>(*this);
+  client::ChunkWriter chunks([&](protocol::KeyChunk chunk) {
+    check_stop(stop);
+    list->add(std::move(chunk));
+  });
+  while (entries.next()) {
+    chunks.add(entries.key(), entries.value());
+    visit(entries.key());
+  }
+  chunks.finish();
+  return list;
+}
+
+void KeySpool::copy(std::uint64_t list, const commit::Series& series, format::Cursor& entries,
+                    const std::stop_token& stop) {
+  add_merged(list, {series, {list_of(entries, stop, [](std::string_view) {})}});
+}
+
+std::unique_ptr<format::Cursor> KeySpool::read(std::uint64_t list) const {
+  const std::lock_guard lock(mutex_);
+  const auto found = merged_.find(list);
+  return found == merged_.end() ? nullptr : entries_of(found->second.lists, {});
 }
 
 protocol::KeyPage KeySpool::fetch(const protocol::FetchKeys& request) const {
   std::unique_lock lock(mutex_);
   const auto found = merged_.find(request.list);
   if (found == merged_.end()) fail(Errc::unavailable, "the merged keys are no longer at their home");
-  const auto cursor = entries_of(found->second.lists, request.from);
+  const Lists lists = found->second.lists;
   lock.unlock();
+  const std::uint64_t most_bytes = std::min(request.bytes, largest_page_bytes);
+  const auto in_range = [&](std::string_view key) { return request.to.empty() || key < request.to; };
+  if (lists.size() == 1) {
+    const List& list = *lists.front();
+    protocol::KeyPage page;
+    std::uint64_t bytes = 0;
+    for (std::size_t next = list.seek(request.from); next < list.size() && in_range(list.first_key(next));
+         ++next) {
+      if (bytes > most_bytes && list.first_key(next) > request.from)
+        return page.next = list.first_key(next), page;
+      bytes += page.chunks.emplace_back(list.read(next)).size();
+    }
+    return page;
+  }
+  const auto cursor = entries_of(lists, request.from);
   format::Cursor& entries = *cursor;
 
   // A page ends only between different keys, so that a key which two ranks wrote comes twice.
   format::RunBuilder run;
   std::string last;
-  while (entries.next() && (request.to.empty() || entries.key() < request.to)) {
+  while (entries.next() && in_range(entries.key())) {
     if (!last.empty() && entries.key() != last) return {run.finish(), std::string(entries.key())};
     run.add(entries.key(), entries.value());
-    if (run.bytes() >= std::min(request.bytes, largest_page_bytes)) last = entries.key();
+    if (run.bytes() >= most_bytes) last = entries.key();
   }
   return {run.finish()};
 }

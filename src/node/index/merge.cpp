@@ -5,21 +5,17 @@
 #include "format/entry.hpp"
 #include "format/overlay.hpp"
 #include "node/index/inheritance.hpp"
-#include "node/index/ranges.hpp"
 
 namespace cairn::node {
 namespace {
 
 // Of all ranges. Each reads them from the homes, since there may be more than its order could carry.
-std::vector<std::string> erased_prefixes(Resources& node, const protocol::BuildRange& range) {
+std::vector<std::string> erased_prefixes(RangeKeys& keys, const protocol::BuildRange& range) {
   std::vector<std::string> prefixes;
   if (!range.base) return prefixes;
   const std::string kind = format::prefix_erasure_key({});
-  const protocol::BuildRange all{.lists = range.lists,
-                                 .from = kind,
-                                 .to = format::prefix_end(kind),
-                                 .enclosed = range.enclosed_prefixes};
-  for (const auto erasures = written_in(node, all); erasures->next();) {
+  for (const auto erasures = keys.read(prefix_erasures(range.keys), range.enclosed_prefixes);
+       erasures->next();) {
     const std::string_view prefix = erasures->key().substr(kind.size());
     if (prefixes.empty() || prefixes.back() != prefix) prefixes.emplace_back(prefix);
   }
@@ -28,17 +24,17 @@ std::vector<std::string> erased_prefixes(Resources& node, const protocol::BuildR
 
 }  // namespace
 
-protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
+protocol::BuiltRange merge_range(Resources& node, RangeKeys& keys, client::MemoryPool& memory,
                                  const protocol::BuildRange& range, PageWriter& pages,
                                  const std::stop_token& stop) {
   client::SegmentReader reader(node.session, {base_patience, stop});
   const format::IndexReader base =
       client::open_index(reader, range.base.value_or(format::FrameRef{}), nullptr);
-  const std::string_view base_end =
-      range.to.empty() ? format::inherited_end : std::min<std::string_view>(range.to, format::inherited_end);
-  format::Overlay entries(written_in(node, range),
-                          range.base ? base.scan(range.from, std::string(base_end)) : nullptr,
-                          erased_prefixes(node, range));
+  const std::string_view to = range.keys.to;
+  const std::string base_end(to.empty() ? format::inherited_end : std::min(to, format::inherited_end));
+  format::Overlay entries(keys.read(range.keys, range.enclosed),
+                          range.base ? base.scan(range.keys.from, base_end) : nullptr,
+                          erased_prefixes(keys, range));
   protocol::BuiltRange built;
   PageWriter scratch(node, memory, range.txn, range.scratch_nonce, stop);
   Inheritance inheritance(built, scratch.sink(), scratch.batch_sink());

@@ -3,6 +3,7 @@
 
 #include "node/common/resources.hpp"
 #include "node/index/page_writer.hpp"
+#include "node/index/range_keys.hpp"
 
 namespace cairn::node {
 
@@ -11,7 +12,7 @@ constexpr Millis base_patience = 20s;
 
 /// The range's entries go to the builder of `pages`, which the caller finishes. `memory` is for scratch
 /// pages. Throws Invalid, naming the ranks, if two wrote one key, or boxes overlap or are not alike.
-protocol::BuiltRange merge_range(Resources& node, client::MemoryPool& memory,
+protocol::BuiltRange merge_range(Resources& node, RangeKeys& keys, client::MemoryPool& memory,
                                  const protocol::BuildRange& range, PageWriter& pages,
                                  const std::stop_token& stop);
 

@@ -131,9 +131,9 @@ TEST_F(Protocol, AnAdmissionBringsTheMapThoughAnEarlierNoticeWasDropped) {
   const VerdictNotice& admission = notices.front().second;
   EXPECT_EQ(admission.verdict.value().state, State::open);
   ASSERT_TRUE(admission.map);
-  EXPECT_EQ(admission.map->groups, relays[1].map().groups);
+  EXPECT_EQ(admission.map->get().groups, relays[1].map().groups);
 
-  relays[1].receive(1, {writer_of(1, 1), admission.map->stamp});
+  relays[1].receive(1, {writer_of(1, 1), admission.map->get().stamp});
   EXPECT_FALSE(relays[1].take(std::nullopt).notices.at(0).second.map);
 }
 

@@ -39,12 +39,17 @@ TEST(Hubs, NeedAFewConnectionsForEachNodeAndOpenThemAhead) {
     const auto hubs = choose_hubs(all_of(nodes), 2500 * nodes, nodes);
     std::size_t opened = 0;
     for (NodeId node = 0; node < nodes; ++node) opened += likely_callees(node, nodes).size();
-    EXPECT_EQ(opened, nodes + hubs.size() * (hubs.size() - 1));
-    EXPECT_LE(opened, nodes + 1000);
+    EXPECT_LE(opened, nodes + ranges_per_node * hubs.size() * hubs.size());
     for (const Neighbourhood& homes : hubs) {
       const auto callees = likely_callees(homes.front().home, nodes);
       for (const commit::KeySource& source : homes) EXPECT_THAT(callees, testing::Contains(source.home));
-      for (const Neighbourhood& other : hubs) EXPECT_THAT(callees, testing::Contains(other.front().home));
+    }
+    for (const NodeId builder : choose_builders(hubs, ranges_per_node * hubs.size())) {
+      const auto callees = likely_callees(builder, nodes);
+      for (const Neighbourhood& homes : hubs) {
+        EXPECT_THAT(callees, testing::Contains(homes.front().home));
+        EXPECT_NE(builder, homes.front().home);
+      }
     }
   }
 }

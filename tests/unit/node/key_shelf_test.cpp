@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "client/segments/key_chunks.hpp"
 
 namespace cairn::node {
@@ -32,7 +34,7 @@ Entries fetch_all(const KeySpool& shelf, protocol::FetchKeys request) {
   Entries found;
   for (;;) {
     const protocol::KeyPage page = shelf.fetch(request);
-    for (const auto run = format::view_run(page.run); run->next();)
+    for (const auto run = read_page(page, request.from, request.to); run->next();)
       found.emplace_back(run->key(), run->value());
     if (!page.next) return found;
     request.from = *page.next;
@@ -44,7 +46,7 @@ struct Setting {
   std::size_t memory_bytes;
 };
 
-TEST(KeySpool, AHubsListHasItsNeighboursEntriesAndEndsWithItsOwnWriter) {
+TEST(KeySpool, AHubsListHasItsNeighboursEntries) {
   KeySpool shelf(testing::TempDir(), GiB);
   shelf.put(message_of(0));
   Entries expected = entries_of(0);
@@ -61,8 +63,6 @@ TEST(KeySpool, AHubsListHasItsNeighboursEntriesAndEndsWithItsOwnWriter) {
   std::ranges::sort(found);
   std::ranges::sort(expected);
   EXPECT_EQ(found, expected);
-  shelf.forget(0);
-  EXPECT_THROW(shelf.fetch({.list = list}), Unavailable);
 }
 
 TEST(KeySpool, MergesTheSameEntriesWhereverTheyAreKept) {
@@ -131,15 +131,47 @@ TEST(KeySpool, AnEarlyReceiptsKeysDoNotDisplaceTheRevisedOnes) {
   EXPECT_TRUE(fetch_all(shelf, {shelf.merge({{0}, 0, {0}}, {}).list, "", "", MiB}) == entries_of(0));
 }
 
-TEST(KeySpool, AMergedListEndsWithAnyOfItsWritersOrTheNextTry) {
+TEST(KeySpool, AMergedListEndsWithItsVersionOrTheNextSeries) {
   KeySpool shelf(testing::TempDir(), 0);
   for (const commit::PartyId writer : {0, 1}) shelf.put(message_of(writer));
-  const std::uint64_t first = shelf.merge({{0, 1}}, {}).list;
-  const std::uint64_t second = shelf.merge({{1, 0}}, {}).list;
-  EXPECT_THROW(shelf.fetch({first}), Unavailable);
-  EXPECT_FALSE(shelf.fetch({second}).run.empty());
+  const auto merge = [&](commit::PartyId writer, commit::Series series) {
+    return shelf.merge({.writers = {writer}, .series = series}, {}).list;
+  };
+  const auto has = [&](std::uint64_t list) { return attempt([&] { return shelf.fetch({list}); }).ok(); };
+  const std::uint64_t first = merge(0, {TxnId{1}, 1, 9});
+  const std::uint64_t beside = merge(1, {TxnId{1}, 1, 9});
+  const std::uint64_t other = merge(1, {TxnId{2}, 1, 1});
+  EXPECT_TRUE(has(first) && has(beside));
+  const std::uint64_t second = merge(0, {TxnId{1}, 2, 1});
+  EXPECT_FALSE(has(first) || has(beside));
+  EXPECT_THROW(merge(0, {TxnId{1}, 1, 9}), Unavailable);
   shelf.forget(0);
-  EXPECT_THROW(shelf.fetch({second}), Unavailable);
+  EXPECT_TRUE(fetch_all(shelf, {second, "", "", MiB}) == entries_of(0));
+  shelf.keep_merged([](TxnId txn) { return txn == TxnId{2}; });
+  EXPECT_FALSE(has(second));
+  EXPECT_TRUE(has(other));
+}
+
+TEST(KeySpool, PagesOfChunksGiveEachEntryOfARangeOnce) {
+  for (std::uint64_t seed = 0; seed < 40; ++seed) {
+    std::mt19937_64 random(seed);
+    Entries all;
+    format::RunBuilder run;
+    // Some keys repeat through several chunks.
+    for (std::uint64_t key = 0; key < 300; ++key) {
+      for (std::uint64_t copies = random() % 50 == 0 ? 400 : random() % 3; copies > 0; --copies) {
+        all.emplace_back(fmt::format("{:03}", key), fmt::format("{:0>100}", random()));
+        run.add(all.back().first, all.back().second);
+      }
+    }
+    KeySpool shelf(testing::TempDir(), random() % 2 * GiB);
+    shelf.copy(1, {}, *format::read_run(run.finish()), {});
+    const std::string from = random() % 4 == 0 ? "" : fmt::format("{:03}", random() % 150);
+    const std::string to = random() % 4 == 0 ? "" : fmt::format("{:03}", 150 + random() % 150);
+    std::erase_if(
+        all, [&](const auto& entry) { return entry.first < from || (!to.empty() && entry.first >= to); });
+    ASSERT_TRUE(fetch_all(shelf, {1, from, to, random() % 2 * random() % 20'000}) == all) << seed;
+  }
 }
 
 TEST(KeySpool, SamplesOfLongKeysFitInAMessageAndCoverTheList) {
