@@ -28,7 +28,7 @@ RULES: dict[str, tuple[Edit, str]] = {
     "a-halt-lists-nothing": (
         (COORDINATOR, "halting_.advance();", "halting_.advance(); list_unpersisted();"), EVERY_PAST),
     "a-cold-start-awaits-the-last-coordinator": (
-        (COORDINATOR, "settings.cold_start ? std::nullopt : settings", "settings"), EVERY_PAST),
+        (COORDINATOR, "!settings.cold_start && node != settings", "node != settings"), EVERY_PAST),
     "a-cold-start-awaits-a-quorum": ((COORDINATOR, "catalog::quorum", "0"),
                                      "commit_test Halting.AColdStartWaitsForAQuorum*"),
     "a-cold-start-awaits-the-archive": ((COORDINATOR, "timing::cold_archive_check", "3s"),
