@@ -87,7 +87,7 @@ void Relay::receive(NodeUpdate ruling) {
   halted_ = std::move(ruling.halted);
   holdup_ = halted_.empty() ? ruling.holdup : Holdup::none;
   if (ruling.serving && halted_.empty() && holdup_ == Holdup::none) unserved_for_ = 0ms;
-  if (ruling.map) map_.update(ruling.map->get());
+  if (ruling.map) map_.update(std::move(*ruling.map).take());
 
   for (auto& [party, verdict] : ruling.verdicts) {
     const auto others = std::exchange(verdict.others, {});

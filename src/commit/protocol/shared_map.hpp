@@ -17,6 +17,8 @@ class SharedMap {
   }
 
   const ClusterMap& get() const { return both_->map; }
+  /// One that has come over the wire is not copied.
+  ClusterMap take() && { return both_.use_count() == 1 ? std::move(both_->map) : ClusterMap(get()); }
 
   const std::string& encoded() const {
     std::call_once(both_->encoding, [this] { both_->bytes = serial::encode(get()); });
