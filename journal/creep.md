@@ -18,10 +18,20 @@ The rest was free memory in glibc's heaps, of which each thread got its own. Wor
 
 The step was probably an audit, which read and listed the whole log. What eight heaps cost a node that takes gigabytes a second was not measured; its buffers do not come from them.
 
-**The coordinator is not flat.** It keeps a record of 1.4 KB for every version that a run has ever had, so 100,000 would take about 180 MB. Two cures were considered, and neither is built:
+**The coordinator kept a record of 1.4 KB for every version that a run had ever had.** Three cures were considered:
 
 - *Forget swept records.* A node that returns with a note of one would then halt the cluster as "behind", and so would a late copy of an old entry. A mend of the log would omit its prune, and `rm --all` would not bury it. Each needs a tombstone, or a floor that the log carries too.
-- *Keep them encoded,* at about a quarter of the size. The ledger hands out references that tasks hold across steps, so it needs a way to pin them. It would still grow.
+- *Leave them in the catalog's database.* The coordinator has no I/O, and a listing would read the disk on its one thread.
+- **Keep them compressed,** 64 to a block. Chosen, as it changes no format and no answer. A swept or aborted record that nobody has asked for during 64 others is compressed, and `find` brings its block back.
+  One that every save walks, as in a chain of bases, so stays as it is.
+
+| Under `--keep-last 3`, in MB; one run, under a load of 40 to 280 | 20,000 | 50,000 | 100,000 |
+|---|---|---|---|
+| The coordinator before | 70 | 112 | About 180, extrapolated |
+| With compressed records | 49 | 56 | 70 |
+| The largest other node | 25 | 32 | 34 |
+
+**It is a fifth of the slope, 0.26 KB, and not flat.** The other nodes show 0.11 KB in the same run, and by its sizes the run's map of IDs to attempts takes as much again. A failover after 100,000 took 1.1 s. A new coordinator still loads all records, and compresses them over its next 6,000 versions for each 100,000.
 
 ## The stall
 
@@ -38,7 +48,10 @@ Applying a rule less often was the other option. It would have kept a pause of a
 The last step was not in the rule at all, and reading the code missed it. With the other rows done, a version still cost 17, 28 and 40 ms of CPU at 5,000, 10,000 and 15,000 kept versions, and a profile put over half of that there.
 Under `--keep-last 3` it is 17 to 23 ms throughout 50,000 versions.
 
-These still grow: `--keep-every` without `--keep-within` weighs each kept multiple, and a run with lists of needed files, or one long chain of bases, is walked whole when a version expires.
+`--keep-every` weighed each kept multiple at each save. One that is alone at its step is sure to stay, so the index by age now leaves it out.
+With `--keep-every 2`, a version cost the coordinator 44 ms of CPU over the first 4,000 and 127 over the next. It now costs 18 to 20 ms throughout 20,000. Each is one run, and the two ran side by side.
+
+This still grows: a run with lists of needed files, or one long chain of bases, is walked whole when a version expires.
 
 ## The log
 

@@ -30,4 +30,4 @@ Sweeps keep their own turns as well, because those that are held back run no tas
 ## The coordinator's own checks
 
 The checks of a rule's stand-ins, of its fallback and of exposed restart points each began anew after a failure, on a timer of their own. So none could keep failing, and `status` never saw them.
-They now ask through `PackAudit::passes`, which leaves the failing check to `Spread`. A client's request for the same version begins it again, since that needs a fresh answer.
+They now ask through `Evidence::passes`, which leaves the failing check to `Spread`. A client's request for the same version begins it again, since that needs a fresh answer.

@@ -71,7 +71,7 @@ If two versions do not fit, the newer needs the room of the older, which is stil
 With two of 16 nodes down, two versions just fit. Stripes that leave spares made them not fit, and the cycle was 12.7 s. Stripes now have the full width if the run's last version takes 50 to 58% of the limit.
 What remains is that the next version cannot commit until the log has the one before, so the archive idles for 1.2 s.
 
-With two of 8 down, about two fifths of the older version must go, and all of it is read. To read only that part is not built:
+With two of 8 down, about two fifths of the older version must go, and all of it was read. [Only that part is read now](evidence.md#reading-only-what-must-go). These were the first thoughts on it:
 
 - A bound on the offsets to read fails, by argument, if a host's ranks take turns: the first files then hold some ranks' whole streams.
 - A node that compares only its own shards is unsafe. A mend cannot join the shards that are left with ranges of a rotten pack.

@@ -330,8 +330,11 @@ bool Evidence::goes_on(const Question& question, Row& row) {
   }
   if (question.kind != Kind::sample) return true;
   const bool is_point = persisted_point(state_.ledger, record.run) == &record;
-  return !archive::in_cold_storage(row.trouble()) &&
-         failing_samples_ < most_failing_samples * (is_point ? 2 : 1) && ++failing_samples_ > 0;
+  if (archive::in_cold_storage(row.trouble()) ||
+      failing_samples_ >= most_failing_samples * (is_point ? 2 : 1))
+    return false;
+  ++failing_samples_;
+  return true;
 }
 
 Evidence::Ended Evidence::conclude(const Question& question, Row& row) {

@@ -89,6 +89,15 @@ TEST_F(LostPacks, ANewCoordinatorKeepsWhatTheLastOneKept) {
   EXPECT_TRUE(record_of(3).archived());
 }
 
+TEST_F(LostPacks, ALargeRestartPointThatANewDiskExposesIsReadAndNotOnlyListed) {
+  int reads = 0;
+  look = [&](const CheckTask& task) { return reads += task.reads_exposed ? 1 : 0, TaskResult{}; };
+  rig.facts[1].emptied = 1s;
+  serve(1, 1000 * GiB);
+  rig.pass(2s);
+  EXPECT_GT(reads, 0);
+}
+
 class FailedReads : public LostPacks, public testing::WithParamInterface<int> {};
 
 // The model is the set of versions whose pack gives errors. Only an upload ends that.
