@@ -91,3 +91,31 @@ A node also accepts the default marks, so a client with an older file keeps its 
 
 **The goals of 50 ms, and 15 with the marks, are not shown.** With `LINK=25000000 BYTES=2GB VERSIONS=3 READ_RATE=20`, 035c2f6b had a median of 23 to 25 ms and a p99 of 206 to 225 on an idle machine.
 One run of 38be40db with the marks had 3.6 and 202, at a load over 200. That tail was not traced. Writers by then chose wide frames, which no node cuts, so a cell may have fetched a whole one.
+
+## The tail, traced
+
+Each reader logged every call of every cell, with its bytes and whether its connection was new. One pass of a node's incoming queue takes about 17 ms at the median, and 35 for a tenth of the reads. Nothing else counted, and the slow cells passed it many times:
+
+| A cell that | Share | Passes | Remedy |
+|---|---|---|---|
+| Needs a new connection | 4%, and most of the slowest | 4 or more | A reader dials 16 nodes with each cell, from its first. Other small reads dial as before, since all ranks of a job make those |
+| Lies in a wide frame | 80% | 2 to 7: the reply has 100 to 500 kB, and TCP's acknowledgements wait in that queue | A node cuts the cell out if it holds the whole frame, as it does for two in three |
+| Was asked of a node that refused the frame as wide, which the index does not show | 3% | One more | The same |
+| Lies in a shard that took a detour | 7% | One more, and two and a whole frame if it was to be cut | The cut follows the shard to its spare |
+
+`LINK=25000000 BYTES=2GB READ_RATE=20 bench/job.sh` then ran on an idle machine, three clusters at a time. Stalls were 3.1 to 3.3 s in every run. The new rows also asked a stripe's spares at once whenever round trips were long.
+
+| Milliseconds | Median | p99 | With `MARKS=on`: median | p99 |
+|---|---|---|---|---|
+| 0c190bc0 | 17 to 22 | 137, 217, 226, 231, 252, 299 | 4.6 to 6.5 | 52, 18, 26 |
+| Nodes cut the wide frames that they hold whole | 16 to 19 | 180, 188, 154 | 4.4 to 4.8 | 21, 19, 19 |
+| They cut all, and fetch the ends that they lack | 20 to 22 | 141, 140, 143 | | |
+
+The last row is better here, but needs a connection between two nodes for a third of the cells. Among hundreds of nodes most of those would be new, so it is not in use; that is reasoned, not measured.
+Asking the spares at once saves one cell in seven a pass for four times the requests, and cannot reach the tail. It was taken out. [A patch](cell-reads-trials.patch) against 2420e03d has both, and the trace.
+
+**Both goals are missed.** What stands in the way:
+
+- **Without marks,** the four slowest cells of each run in the middle row came in the readers' first 1.6 s. A node shortens its queue only after its first cell, by a fifth in each round, and a new connection sends ten packets in its first round trip. 180 kB then took up to 396 ms. Two replies of 12 bytes took 205 and 208 ms, which is TCP's wait for a lost packet.
+  A frame that spans two shards must cross some link, and those took 58 to 81 ms for their slowest tenth. So 50 ms needs frames that never span, which would pad a fifth of each shard, or a shorter queue at all times, which [costs the stall](crowded-links.md).
+- **With marks,** the slowest are a reader's first cells of each version, 2% of all. Each waits for three index pages in turn, at 1 to 13 ms each, just as 32 ranks begin to compress on the same cores. Reading them in `open` would only move that time out of the measurement.

@@ -55,10 +55,14 @@ Gathering each segment in ranges on several nodes would spread that. It is not b
 ## A restart with three nodes dead
 
 `bench/sick_node.py --steps restart --faults killed --sick 3 --at 0` reads 300 MB of a persisted version, in 3.6 s when healthy. About 55% of the stripes cannot be read from the buffer, which is 3.3 s of the archive, so the goal is 7.6 s.
-It took 15.3, 11.9 and 10.9 s. **The goal is missed.**
+It took 15.3, 11.9 and 10.9 s.
 
-By the code, a reader asks the buffer twice for such a range, and then waits for the archive before it finishes the next. It fetches the whole range, though one shard would do.
+A reader asked the buffer twice for such a range, and then waited for the archive before it finished the next. It fetched the whole range, though one shard would do.
 [A patch](dying-nodes-restart.patch) sends those ranges to the archive at once, after the first has come from there. It took 11.5, 9.6 and 11.1 s, which is too little to tell, and is not in use. The rest was not traced.
+
+**Now the archive is one more place for a data shard.** Once more nodes have failed or are down than parity covers, a fetch asks it for as many shards as are short, beside its other requests. The segment's owner cannot check such bytes, so it neither shares nor keeps them, and the reader checks the frames as always.
+If the archive fails or lacks them, the fetch forgets that it asked, and goes on as before. Side by side on a busy machine, the old code took 11.7 and 9.7 s, and the new **4.8 and 4.9,** where healthy restarts took 3.5 and 3.6. The nine links that are left need 4.2 s.
+Nodes that answer that they lack their shards still send the reader to the archive for all of the range, as that looks like an eviction.
 
 ## Spares or second slots
 
