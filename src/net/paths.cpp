@@ -54,13 +54,13 @@ std::vector<Candidate> candidates(const std::vector<std::string>& hosts, const C
 }  // namespace
 
 Tiers plan_paths(const Address& server, const Cards& cards) {
-  const std::vector<std::string> hosts = server.hosts();
+  std::vector<std::string> hosts;
   Tiers tiers;
   // Within a host no card is used, but one that fails may take its address with it.
-  for (const std::string& host : hosts) {
-    if (std::ranges::count(cards.addresses, host, &OwnAddress::host) > 0) tiers.push_back({{"", host}});
+  for (const std::string& host : server.hosts()) {
+    const bool own = std::ranges::count(cards.addresses, host, &OwnAddress::host) > 0;
+    own ? tiers.push_back({{"", host}}) : hosts.push_back(host);
   }
-  if (!tiers.empty()) return tiers;
 
   for (std::vector<Candidate> left = candidates(hosts, cards); !left.empty();) {
     const auto fast = [most = std::ranges::max(left, {}, &Candidate::megabits).megabits](

@@ -68,6 +68,11 @@ TEST(Paths, ANodeOnThisHostIsReachedByOneAtATime) {
             (Tiers{{to("10.1.0.1")}, {to("10.2.0.1")}}));
 }
 
+TEST(Paths, AnAddressThatEveryHostHasDoesNotHideTheOthers) {
+  EXPECT_EQ(plan("10.1.0.2+192.168.0.1", {{"10.1.0.1"}, {"192.168.0.1"}}),
+            (Tiers{{to("192.168.0.1")}, {to("10.1.0.2")}}));
+}
+
 TEST(Paths, AFallbackEndsWhenTheBetterPathAnswersAndFlappingEarnsLongerRests) {
   Paths paths([] { return Tiers{{to("fast")}, {to("slow")}}; }, 0);
   Instant now = Clock::now();
