@@ -137,10 +137,22 @@ void Paths::note_lost(const Path& path, Instant now) {
   health.next_try = now + health.rest;
 }
 
+void Paths::note_choked(const Path& path, Instant now) {
+  const std::lock_guard lock(mutex_);
+  Health& health = health_[path];
+  if (now < health.choked_until) return;
+  const bool again = now - health.choked_until < tuning::longest_choked_rest;
+  health.choked_rest =
+      std::clamp(again ? 4 * health.choked_rest : 0ms, tuning::longest_rest, tuning::longest_choked_rest);
+  health.lost = now;
+  health.next_try = health.choked_until = now + health.choked_rest;
+}
+
 void Paths::note_answer(const Path& path, Instant now) {
   const std::lock_guard lock(mutex_);
   if (!has_lost(path)) return;
   Health& health = health_[path];
+  if (now < health.choked_until) return;
   if (now - *std::exchange(health.lost, {}) < tuning::straggler) return;
   health.revived = now;
   ++revivals_;

@@ -49,6 +49,8 @@ class Paths {
 
   /// Another path has answered, and this one has not.
   void note_lost(const Path& path, Instant now);
+  /// It answers dials, but carries no large packets. So it rests much longer.
+  void note_choked(const Path& path, Instant now);
   void note_answer(const Path& path, Instant now);
   /// Whether it has lost since it was last `heard`, and not merely by being slow.
   bool dead(const Path& path, Instant heard, Instant now) const;
@@ -63,6 +65,8 @@ class Paths {
     Instant next_try;
     std::optional<Instant> revived;
     Millis rest{};
+    Millis choked_rest{};
+    Instant choked_until;
   };
   /// These need the lock. The first has those that work by tier, and then the others as one more.
   Tiers sorted(Instant now);

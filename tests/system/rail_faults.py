@@ -40,6 +40,11 @@ def site(cluster: RailCluster, draw: random.Random) -> None:
     strike_until_done(cluster, draw, bench)
     demand_all_right(bench)
 
+    # A link that answers every dial, and never recovers.
+    for host in 0, NODES:
+        with cluster.failed(host, 0, "small-packets"):
+            demand_all_right(cluster.spawn_on(NODES, *BENCH, "--ranks", 2, "--versions", 1))
+
     # New processes cannot reach the first address of any node.
     with cluster.failed(0, 0, "switch-down"):
         wait_for("all nodes up", lambda: cluster.spawn_on(NODES, "status").finish(None).code == 0)

@@ -9,7 +9,7 @@ from pathlib import Path
 from .cluster import BIN, Command, wait_for
 from .hosts import HostedCluster, address_of, configure
 
-FAILURES = ("unplug", "silence", "card-down", "switch-down")
+FAILURES = ("unplug", "silence", "card-down", "switch-down", "small-packets")
 
 
 def rail_address(host: int, card: int, one_subnet: bool) -> str:
@@ -84,7 +84,7 @@ class RailCluster(HostedCluster):
 
     @contextlib.contextmanager
     def failed(self, host: int, card: int, how: str) -> Iterator[None]:
-        """`how` is one of FAILURES. The last takes that card's link of every host."""
+        """`how` is one of FAILURES. A switch takes that card's link of every host."""
         hosts = [other for other, count in enumerate(self.cards)
                  if count > card and (other == host or how == "switch-down")]
         fail, mend = ("down", "up") if how == "unplug" else ("nomaster", f"master {self.switch(card)}")
@@ -97,6 +97,12 @@ class RailCluster(HostedCluster):
                       f"ip link set fast{card} down; ip address flush dev fast{card}")
             yield
             configure([*self.on_host(host), "sh", "-e"], self.bring_up(host, card))
+        elif how == "small-packets":
+            nft = [*self.on_host(host), "/usr/sbin/nft", "-f", "-"]
+            configure(nft, "table ip mtu {\nchain input { type filter hook input priority 0; "
+                           f"iifname fast{card} meta length > 1300 drop; }}\n}}\n")
+            yield
+            configure(nft, "delete table ip mtu\n")
         else:
             set_ports(fail)
             yield

@@ -21,7 +21,7 @@ constexpr std::size_t witnesses = 3;
 
 // Each call has a new connection, since a firewall may spare old ones, and a lost packet blocks one for good.
 std::shared_ptr<net::Channel> dial(Resources& node, NodeId other) {
-  return node.links().connect(other, {.traffic = net::Traffic::control});
+  return node.links().connect(other, {.traffic = net::Traffic::control, .independent = true});
 }
 
 }  // namespace

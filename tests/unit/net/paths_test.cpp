@@ -36,7 +36,8 @@ TEST(Paths, AnAddressListsFurtherCardsThatAreNoPartOfItsIdentity) {
   EXPECT_EQ(in_full(address), "b1+10.0.0.1+[fd00::1]:9");
   EXPECT_EQ(to_string(address), "b1:9");
   EXPECT_EQ(address, parse_address("b1:9"));
-  for (const char* text : {"a+", "+10.0.0.1", "a+b", "a:9+10.0.0.1", "10.0.0.1+10.0.0.1", "a++10.0.0.1"})
+  for (const char* text : {"a+", "+10.0.0.1", "a+b", "a:9+10.0.0.1", "10.0.0.1+10.0.0.1", "a++10.0.0.1",
+                           "a+127.0.0.1", "a+0.0.0.0", "a+[::]"})
     EXPECT_THROW(parse_address(text, 7420), Invalid) << text;
 }
 
