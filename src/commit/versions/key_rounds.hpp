@@ -1,5 +1,5 @@
 // A large job's keys are gathered while its last ranks still write. Each round takes at least half of the
-// ranks that are left, so the build itself has little to fetch. See journal/index-hubs.md.
+// ranks that are left, so the build itself has little to fetch. See journal/commit-at-scale.md.
 #pragma once
 
 #include "commit/core/state.hpp"

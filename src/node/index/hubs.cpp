@@ -52,6 +52,7 @@ std::vector<NodeId> choose_builders(const std::vector<Neighbourhood>& hubs, std:
 }
 
 std::vector<NodeId> likely_callees(NodeId self, std::size_t nodes) {
+  if (self >= nodes) return {};  // It has no map yet.
   const std::size_t hubs = nodes > least_homes_per_hub * least_hubs ? least_hubs : nodes;
   const auto place = [&](NodeId node) { return place_of(node, hubs, nodes); };
   const auto follows_hub = [&](NodeId node, NodeId by) {

@@ -34,6 +34,8 @@ TEST(Hubs, TakeEachSourceOnceAndAreNeverTheLaggards) {
   }
 }
 
+TEST(Hubs, ANodeWithoutAMapCallsNobody) { EXPECT_THAT(likely_callees(7, 0), testing::IsEmpty()); }
+
 TEST(Hubs, NeedAFewConnectionsForEachNodeAndOpenThemAhead) {
   for (const std::size_t nodes : {65, 250, 1000}) {
     const auto hubs = choose_hubs(all_of(nodes), 2500 * nodes, nodes);
