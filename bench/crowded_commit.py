@@ -2,7 +2,7 @@
 """Times the commits of very many simulated ranks on many small nodes with TLS, on one host or on many.
 
 Start it on each of --hosts, with that host's number. The first prints the figures, and has the archive.
-Needs cairn, cairn-object-service and scale_bench on the PATH. journal/index-hubs.md has the figures.
+Needs cairn, cairn-object-service and scale_bench on the PATH. journal/commit-at-scale.md has the figures.
 """
 
 import argparse

@@ -50,14 +50,10 @@ A late index took 50 to 83 ms to gather the keys, 61 to 90 to merge the ranges a
 
 The coordinator's steps are 1 ms apart during a commit, where they had been 15 among 1,000 nodes. That was not timed by itself.
 
-**100,000 ranks on 1,000 nodes have not been timed.** The one try was killed in its first commit, probably for the memory of a million connections, and was not repeated after the vote was changed.
+**100,000 ranks on 1,000 nodes were timed only [later](commit-at-scale.md),** which also moved the ranges off the hubs. The one try was killed in its first commit, probably for the memory of a million connections, and was not repeated after the vote was changed.
 The poll grows with the nodes, and the verdicts with the ranks, which gives about 190 ms (extrapolated). One thread sends and receives for all the nodes' sessions, and one walks the ranks, so those two come next.
 The simulated ranks have no shards, so the check of 1,000 groups' holders is not in these figures either.
 
 ## Checked
 
-On 72 nodes, 240 real ranks wrote a version, and 96,000 keys on that as a base, through 32 hubs. Both read back whole, and a key that two ranks wrote aborted a third with their numbers. No test in the suites has that many nodes.
-
-## On real machines
-
-**The question, written before the run.** One machine cannot time 100,000 ranks on 1,000 nodes, as their work shares its cores. On 32 machines of 8 cores, where does the time after the last rank go, and how much of it ends when the keys are gathered ahead?
+On 72 nodes, 240 real ranks wrote a version, and 96,000 keys on that as a base, through 32 hubs. Both read back whole, and a key that two ranks wrote aborted a third with their numbers.
