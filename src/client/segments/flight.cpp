@@ -158,6 +158,23 @@ void Flight::free_spares(std::uint32_t shard, Instant now) {
   }
 }
 
+// Nobody knows which of the waiting shards' nodes will be the last. So a spare that took one of many would
+// mostly take the wrong one, and leave the stripe waiting for the slowest node.
+bool Flight::spares_suffice(const Map& map, Instant now) const {
+  int waiting = 0;
+  std::uint32_t free = 0;
+  for (std::uint32_t shard = 0; shard < shards_; ++shard) {
+    if (need_of(map, shard, now) == Need::none) continue;
+    std::uint32_t own = 0;
+    for (const std::size_t spare : spares_for(map, shard)) {
+      if (places_[spare].step != Step::sending && !is_broken(map, places_[spare])) own |= 1U << spare;
+    }
+    waiting += own != 0 ? 1 : 0;
+    free |= own;
+  }
+  return waiting <= std::popcount(free);
+}
+
 std::vector<std::size_t> Flight::make_offers(const Map& map, Instant now) {
   std::vector<std::size_t> offers;
   const auto offer = [&](std::size_t number) {
@@ -174,7 +191,7 @@ std::vector<std::size_t> Flight::make_offers(const Map& map, Instant now) {
     place.since = now;
     offers.push_back(number);
   };
-  const bool late = half_synced_ && now - *half_synced_ >= detour_grace;
+  const bool late = half_synced_ && now - *half_synced_ >= detour_grace && spares_suffice(map, now);
   for (std::uint32_t shard = 0; shard < shards_; ++shard) {
     const Need need = need_of(map, shard, now);
     if (need == Need::none) continue;
@@ -204,6 +221,7 @@ std::optional<std::uint32_t> Flight::take_turn(const Map& map, std::size_t numbe
     const Need need = need_of(map, shard, now);
     if (need <= greatest || (is_spare(number) && std::ranges::count(spares_for(map, shard), number) == 0))
       continue;
+    if (is_spare(number) && need == Need::waiting && !spares_suffice(map, now)) continue;
     greatest = need;
     taken = shard;
   }

@@ -64,6 +64,7 @@ class Checkpoint {
   std::mt19937_64 random;
   commit::ClusterMap map;
   std::vector<Node> nodes;
+  bool shuffled = false;  ///< Each node serves the ranks in another order.
   int detours = 0;
   int repeats = 0;
   int left_out = 0;
@@ -90,7 +91,8 @@ class Checkpoint {
     } else {
       for (const std::size_t place : flight.make_offers(map, now())) {
         std::deque<Offer>& line = nodes[flight.places()[place].node].line;
-        line.insert(flight.is_urgent(place) ? line.begin() : line.end(), {&flight, place});
+        const auto passed = static_cast<std::ptrdiff_t>(shuffled ? random() % (line.size() + 1) : 0);
+        line.insert(flight.is_urgent(place) ? line.begin() : line.end() - passed, {&flight, place});
       }
       return false;
     }
@@ -212,6 +214,22 @@ TEST(Flights, NoShardIsLeftOutWhileTheGroupHasEnoughPromptNodes) {
     for (int slow = 0; slow < 3; ++slow) checkpoint.nodes[checkpoint.random() % 16].slowness = 400;
     checkpoint.run(128);
     EXPECT_EQ(checkpoint.left_out + checkpoint.placed_anew, 0) << seed;
+  }
+}
+
+// With two speeds alone, any late shard is a slow node's.
+TEST(Flights, SparesAreKeptForTheSlowestOfNodesOfAllSpeeds) {
+  for (std::uint64_t seed = 0; seed < 3; ++seed) {
+    Checkpoint checkpoint(seed, 32, 1);
+    checkpoint.shuffled = true;
+    double speeds = 0;
+    for (Checkpoint::Node& node : checkpoint.nodes) {
+      node.slowness = &node == &checkpoint.nodes[7] ? 12 : 2 + static_cast<int>(checkpoint.random() % 3);
+      speeds += 1.0 / node.slowness;
+    }
+    const double sum = 256 * 13 * static_cast<double>(shard_time.count()) / speeds;
+    EXPECT_LE(static_cast<double>(checkpoint.run(256).count()) / sum, 1.3) << seed;
+    EXPECT_EQ(checkpoint.left_out, 0) << seed;
   }
 }
 
