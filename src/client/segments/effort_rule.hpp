@@ -1,5 +1,5 @@
 // Decides how hard a Store's writers compress: as hard as takes less time than the bytes need to get away.
-// Every time in it is measured on the wall clock, so a crowded core makes effort dear. See journal/effort.md.
+// Where cores are short, it must take less time than it saves. See journal/effort.md.
 #pragma once
 
 #include <array>
@@ -23,11 +23,18 @@ class EffortRule {
       : packing_{Cost(0.5e-9 / threads, believed_bytes), Cost(1.5e-9 / threads, believed_bytes),
                  Cost(5e-9 / threads, believed_bytes)} {}
 
-  /// The highest whose time for a byte is less than that. What cannot be modelled gets the careful level.
-  Level level_within(Seconds per_byte) const {
+  /// The highest that keeps up with one of these times for a byte. What cannot be modelled gets the careful
+  /// level.
+  Level level_within(Seconds sending, Seconds draining = {}) const {
     const std::lock_guard lock(mutex_);
+    const auto cost = [&](std::size_t level) {
+      const Seconds waiting = waiting_[level].per_byte();
+      return packing_[level].per_byte() - waiting + waiting / saved_share;
+    };
     const auto fits = [&](Level level) {
-      return packing_[static_cast<std::size_t>(level)].per_byte() < per_byte;
+      const auto number = static_cast<std::size_t>(level);
+      return packing_[number].per_byte() < draining ||
+             std::max(cost(number), cost(0) * least_costs[number]) < sending;
     };
     return !fits(Level::careful) ? Level::fast : fits(Level::modelled) ? Level::modelled : Level::careful;
   }
@@ -38,10 +45,13 @@ class EffortRule {
     return sending_.per_byte() * 0.95;
   }
 
-  void packed(Level level, std::uint64_t bytes, Seconds time) {
+  /// That time is by the wall clock, and the thread `waited` for a core for a part of it.
+  void packed(Level level, std::uint64_t bytes, Seconds time, Seconds waited = {}) {
     const std::lock_guard lock(mutex_);
     for (Cost& cost : packing_) cost.forget(bytes, unused_memory_bytes);
+    for (Cost& cost : waiting_) cost.forget(bytes, unused_memory_bytes);
     packing_[static_cast<std::size_t>(level)].add(bytes, time);
+    waiting_[static_cast<std::size_t>(level)].add(bytes, waited);
   }
   /// Segments were on their way for that time, in which so much was stored.
   void sent(std::uint64_t bytes, Seconds time) {
@@ -50,6 +60,11 @@ class EffortRule {
   }
 
  private:
+  /// Of the sending's time, at best. Those with whom a thread shares its core are senders and nodes too, so a
+  /// wait for it overlaps with nothing, and must be paid from this.
+  static constexpr double saved_share = 1.0 / 3;
+  /// Over the fast level's. So a crowded thread need not try the others to learn that they are too dear.
+  static constexpr std::array least_costs{1.0, 2.0, 4.0};
   static constexpr double believed_bytes = 2 * MiB;
   static constexpr double memory_bytes = 32 * MiB;
   /// So a level that was once too dear is tried again, on about a hundredth of the bytes.
@@ -81,6 +96,7 @@ class EffortRule {
 
   mutable std::mutex mutex_;
   std::array<Cost, 3> packing_;
+  std::array<Cost, 3> waiting_{Cost(0, believed_bytes), Cost(0, believed_bytes), Cost(0, believed_bytes)};
   /// The guess weighs so little that links count as slow from the first segment until it is stored. A wrong
   /// start then costs one round trip, and not the bytes of all segments that fit in memory.
   Cost sending_{3e-9, 64 * KiB};

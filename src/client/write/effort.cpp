@@ -1,5 +1,6 @@
 #include "client/write/effort.hpp"
 
+#include <ctime>
 #include <numeric>
 
 namespace cairn::client {
@@ -10,13 +11,23 @@ constexpr Millis round_trips = 100ms;
 
 }  // namespace
 
+VersionEffort::Moment::Moment() {
+  timespec used{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &used);
+  cpu = std::chrono::seconds(used.tv_sec) + std::chrono::nanoseconds(used.tv_nsec);
+}
+
 void VersionEffort::set_background(bool in_background) {
   in_background_ = in_background;
   choose();
 }
 
-void VersionEffort::packed(Level level, std::uint64_t raw_bytes, Clock::duration time) {
-  rule_.packed(level, raw_bytes, time);
+void VersionEffort::packed(Level level, std::uint64_t raw_bytes, const Moment& began) {
+  const Moment now;
+  const Clock::duration time = now.wall - began.wall;
+  // With helpers, it also waits for the last of those.
+  const Clock::duration ran = context_.crew.size() > 1 ? time : std::min(time, now.cpu - began.cpu);
+  rule_.packed(level, raw_bytes, time, time - ran);
   pass(time);
 }
 
@@ -58,7 +69,7 @@ void VersionEffort::choose() {
   }
   const Seconds sending = in_background_ ? Seconds(0) : rule_.sending_per_byte();
   const Seconds draining(drain_bytes_per_s_ ? stored_share_ / std::max(*drain_bytes_per_s_, 1.0) : 0);
-  level_ = rule_.level_within(std::max(sending, draining));
+  level_ = rule_.level_within(sending, draining);
 }
 
 }  // namespace cairn::client

@@ -10,6 +10,13 @@ namespace cairn::client {
 /// For the packing thread.
 class VersionEffort {
  public:
+  /// A moment, by the wall clock and by this thread's CPU time.
+  struct Moment {
+    Moment();
+    Instant wall = Clock::now();
+    Clock::duration cpu;
+  };
+
   /// If the drain is behind, `drain_bytes_per_s` is this rank's part of its rate, or 0 if that is not known.
   VersionEffort(Context& context, std::optional<double> drain_bytes_per_s)
       : context_(context), drain_bytes_per_s_(drain_bytes_per_s) {}
@@ -17,7 +24,7 @@ class VersionEffort {
   Level level() const { return level_; }
   /// While the application computes, nobody waits for the links, and its cores are spared.
   void set_background(bool in_background);
-  void packed(Level level, std::uint64_t raw_bytes, Clock::duration time);
+  void packed(Level level, std::uint64_t raw_bytes, const Moment& began);
   /// For memory, all of which was on its way to the nodes. A new segment is open now.
   void opened(Clock::duration wait);
   /// Takes the totals of all its segments so far.

@@ -19,6 +19,8 @@ struct Model {
   double link_bytes_per_s;
   double crowding = 1;
   double latency = 0.005;
+  bool waits_for_a_core = false;  ///< The crowding is that, and not a slow core.
+  bool sends_on_its_core = false;
   EffortRule rule{1};
 
   /// How long that many bytes take.
@@ -36,21 +38,23 @@ struct Model {
     for (; bytes > 0; bytes -= frame_bytes) {
       const Level level = fixed.value_or(rule.level_within(rule.sending_per_byte()));
       const double time = frame_bytes * cpu_per_byte.at(static_cast<std::size_t>(level)) * crowding;
-      rule.packed(level, static_cast<std::uint64_t>(frame_bytes), EffortRule::Seconds(time));
+      rule.packed(level, static_cast<std::uint64_t>(frame_bytes), EffortRule::Seconds(time),
+                  EffortRule::Seconds(waits_for_a_core ? time - time / crowding : 0));
       pass(time);
       raw += frame_bytes;
       stored += frame_bytes * stored_share.at(static_cast<std::size_t>(level));
       if (stored < segment_bytes && bytes > frame_bytes) continue;
       link_free = std::max(link_free, now) + std::exchange(stored, 0) / link_bytes_per_s;
       flights.emplace_back(link_free + latency, std::exchange(raw, 0));
-      if (flights.size() == 6) pass(flights.front().first - now);
+      if (flights.size() == 6 || sends_on_its_core) pass(flights.front().first - now);
     }
     return link_free + latency;
   }
 
   double better_fixed(double bytes) const {
     const auto with = [&](Level level) {
-      return Model{link_bytes_per_s, crowding, latency}.write(bytes, level);
+      return Model{link_bytes_per_s, crowding, latency, waits_for_a_core, sends_on_its_core}.write(bytes,
+                                                                                                   level);
     };
     return std::min(with(Level::fast), with(Level::modelled));
   }
@@ -69,6 +73,27 @@ TEST(EffortRule, FromTheFirstVersionOnItIsNearTheBetterOfFastAndBest) {
           << "version " << version << ", " << model.link_bytes_per_s << " B/s, crowding " << model.crowding;
     }
   }
+}
+
+// It cannot tell whether the sending needs those cores too, and assumes so. If not, it may save too little.
+TEST(EffortRule, WhereCoresAreShortALevelMustSaveMoreThanItCosts) {
+  constexpr double bytes = 2000e6;
+  for (const bool shared : {true, false}) {
+    for (const double crowding : {4, 32}) {
+      for (double link = 1e6; link < 2e9; link *= 1.5) {
+        Model model{link, crowding, 0.005, true, shared};
+        EXPECT_LE(model.write(bytes), (shared ? 1.15 : 1.5) * model.better_fixed(bytes))
+            << link << " B/s, crowding " << crowding << ", shared " << shared;
+      }
+    }
+  }
+}
+
+TEST(EffortRule, ADrainThatIsBehindNeedsNoCore) {
+  EffortRule rule(1);
+  rule.packed(Level::modelled, 32 * MiB, 32 * MiB * 40ns, 32 * MiB * 35ns);
+  EXPECT_EQ(rule.level_within(50ns), Level::careful);
+  EXPECT_EQ(rule.level_within(0ns, 50ns), Level::modelled);
 }
 
 TEST(EffortRule, AVersionThatFitsInMemoryIsModelledBeforeItHasWaited) {
