@@ -71,7 +71,8 @@ bool Connection::follow_client() {
 }
 
 bool Connection::tick() {
-  if (receiving()) read();  // The stream does not report a trickle, but it shows that the peer is alive.
+  // The stream does not report a trickle, but it shows that the peer is alive.
+  if (receiving() && !awaits_pass()) read();
   if (open()) return on_tick();
   if (state_ == State::closing && write_stall() > tuning::patience) close({});
   return state_ == State::closing;
@@ -132,7 +133,9 @@ void Connection::digest(std::size_t placed, ByteView more) {
           stage() == Inbox::Stage::needs_head ? on_head_needed(inbox_.head_bytes())
                                               : on_body_needed(inbox_.body_bytes(), inbox_.priority());
         }
-        if (!needs_memory()) continue;
+        if (awaits_pass()) more = inbox_.take_early_marks(more);
+        memory_asked_ = needs_memory();
+        if (!memory_asked_) continue;
         unparsed_ += text_of(more);
         break;
       } else if (more.empty()) {
@@ -206,11 +209,20 @@ void Connection::send(Kind kind, std::uint64_t call, Outgoing message) {
   flush_soon();
 }
 
-void Connection::release_body() {
-  if (!outbox_.offering()) fail(Errc::invalid, "the server asked for a body that was not offered");
+bool Connection::withdraw(std::uint64_t call) {
+  const bool withdrawn = outbox_.withdraw(call);
+  if (!withdrawn) return false;
+  last_withdrawn_ = std::max(last_withdrawn_, call);
+  if (open()) flush_soon();
+  return true;
+}
+
+void Connection::release_body(std::uint64_t call) {
+  if (outbox_.offering() != call && call > last_withdrawn_)
+    fail(Errc::invalid, "the server asked for a body that was not offered");
   // The server times its link by the body's first byte, so it must know how much of that was this process.
-  loop_->post([self = shared_from_this(), asked = plain_->arrival()] {
-    if (!self->outbox_.offering()) return;
+  loop_->post([self = shared_from_this(), call, asked = plain_->arrival()] {
+    if (self->outbox_.offering() != call) return;
     const auto held = std::chrono::floor<std::chrono::microseconds>(Clock::now() - asked);
     if (const auto passed = self->outbox_.release(held)) self->on_passed(*passed);
     self->flush();

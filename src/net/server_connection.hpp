@@ -102,7 +102,7 @@ class ServerConnection final : public Connection {
   void drop_call(std::uint64_t call);
   void send_failure(std::uint64_t call, const char* why);
 
-  using Use = void (ServerConnection::*)(std::shared_ptr<Window::Turn>);
+  using Use = std::function<void(ServerConnection&, std::shared_ptr<Window::Turn>)>;
 
   /// `use` gets no turn if the client has meanwhile gone silent or begun to lag, and must then ask again.
   void ask_for_turn(Window& window, std::size_t bytes, Priority priority, Use use, std::uint8_t precedence);
@@ -128,10 +128,11 @@ class ServerConnection final : public Connection {
   Budget::Share count_head(std::size_t bytes, std::size_t held);
   void on_body_needed(std::size_t bytes, Priority priority) override;
   void queue_body();
-  void take_body_turn(std::shared_ptr<Window::Turn> turn);
+  void take_body_turn(std::uint64_t offer, std::shared_ptr<Window::Turn> turn);
   void ask_for_memory(std::size_t bytes);
   void on_bytes_heard(std::size_t bytes) override;
   bool listening() const override { return presence_.awaited(); }
+  bool awaits_pass() const override { return offer_ && offer_->may_pass_early; }
 
   std::size_t unhurried_bytes() const override;
   void on_message_queued() override;
@@ -171,8 +172,11 @@ class ServerConnection final : public Connection {
   struct Offered {
     std::size_t bytes;
     Priority priority;
+    bool may_pass_early;
     bool queued = false;
   };
+  std::uint64_t offers_ = 0;
+  std::size_t asked_turns_ = 0;      ///< Those of offers that have passed stay in the window's line.
   std::optional<Offered> offer_;     ///< A paced body that has no turn yet.
   std::optional<Millis> queued_at_;  ///< While a paced body waits for its turn and its memory.
   std::optional<Instant> invited_;   ///< From then until its first byte.

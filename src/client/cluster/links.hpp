@@ -184,8 +184,11 @@ class Links {
   net::Network& network_;
   AddressBook book_;
   const std::shared_ptr<NodeCheck> node_check_;
-  const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(net::Window::Shape{
-      net::tuning::least_inflow_bytes, net::tuning::inflow_burst_bytes, net::tuning::inflow_lull});
+  const std::shared_ptr<net::Window> inflow_ = std::make_shared<net::Window>(
+      net::Window::Shape{net::tuning::least_inflow_bytes,
+                         net::tuning::inflow_burst_bytes,
+                         net::tuning::inflow_lull,
+                         {net::tuning::few_bodies_bytes, net::tuning::longest_inflow_flight}});
   std::atomic_flag polling_;
   std::atomic<NodeId> next_dialled_ = 0;
   ReplyTimes bulk_replies_;

@@ -54,9 +54,9 @@ TEST_F(BadServer, ABodyIsSentOnlyWhenAskedForAndOnlyOnce) {
   peer.shake_hands(Role::server);
   EXPECT_EQ(peer.read_up_to_body(), body.size());
   EXPECT_FALSE(peer.readable_within(200ms));
-  peer.write(encoded(Kind::go, 0, {}));
+  peer.write(encoded(Kind::go, call.ticket, {}));
   EXPECT_EQ(text_of(peer.read().content.body), text_of(body));
-  peer.write(encoded(Kind::go, 0, {}));
+  peer.write(encoded(Kind::go, call.ticket, {}));
   expect_failure(call.result.get(), Errc::unavailable, "a body that was not offered");
 }
 

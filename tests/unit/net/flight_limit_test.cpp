@@ -88,6 +88,36 @@ TEST_F(FlightLimits, DelayThatOthersCauseLeavesTheLinkBusy) {
   EXPECT_GT(run({.bytes_per_ms = 300'000, .foreign = 20ms}).share_used, 0.99);
 }
 
+TEST_F(FlightLimits, AFewTransfersAreOnTheirWayHoweverLongTheirFarEndsTake) {
+  const Link link{.bytes_per_ms = 10'000, .foreign = 100ms};
+  EXPECT_LT(run(link).share_used, 0.1);
+  limit = FlightLimit(least, {.few_bytes = 4 * MiB}, 0);
+  EXPECT_GT(run(link, 20s).share_used, 0.99);
+  EXPECT_LE(limit.bytes(), 10'000 * 260);
+  EXPECT_LE(limit.background_bytes(), 10'000 * 50);
+}
+
+TEST_F(FlightLimits, CellsAndOverflowsTakeThatFloorAway) {
+  limit = FlightLimit(least, {.few_bytes = 4 * MiB}, 0);
+  run({10'000});
+  limit.note_small_read(now);
+  EXPECT_LE(run({10'000}, tuning::small_read_memory).queue, tuning::least_flight);
+  limit.note_small_read(now, 100ms);
+  EXPECT_GT(run({10'000}, tuning::small_read_memory).queue, 200ms) << "a host that lags gains nothing by it";
+  const Outcome outcome = run({.bytes_per_ms = 25'000, .buffer = 40ms}, 120s);
+  EXPECT_EQ(outcome.share_used, 1);
+  EXPECT_LT(outcome.share_lossy, 0.02);
+}
+
+TEST_F(FlightLimits, ADistantClientIsNotHeldToTheFlightOfANearOne) {
+  limit = FlightLimit(least, {.longest_flight = 100ms}, 0);
+  for (int step = 0; step < 60'000; ++step) {
+    limit.note_wait();
+    limit.note({0ms, false, std::min<std::size_t>(limit.bytes() / 200, 100'000), 100ms}, now += 1ms);
+  }
+  EXPECT_GE(limit.bytes(), 100'000 * 200);
+}
+
 TEST_F(FlightLimits, LossesThatOthersCauseLeaveItWhatTheLinkCarried) {
   const Link link{.bytes_per_ms = 300'000, .foreign = 20ms};
   run(link);

@@ -1,5 +1,6 @@
 // Calls whose bodies are claimed at their turns, or not at all.
 #include <random>
+#include <set>
 
 #include "net/inbox.hpp"
 #include "net/outbox.hpp"
@@ -23,10 +24,16 @@ TEST(Passes, EachBodyArrivesWholeOrNotAtAllHoweverTheBytesAreCut) {
     Inbox inbox;
     inbox.trust();
     std::map<std::uint64_t, Buffer> due;  // Empty if it is to pass.
+    std::set<std::uint64_t> asked;
     const auto arrive = [&](ByteView bytes) {
       while (!bytes.empty()) {
-        bytes = inbox.copy_in(bytes);
-        if (inbox.stage() == Inbox::Stage::needs_body) inbox.give_body(Buffer::allocate(inbox.body_bytes()));
+        if (inbox.stage() != Inbox::Stage::needs_body) {
+          bytes = inbox.copy_in(bytes);
+        } else if (inbox.offer() == Offer::firm || asked.contains(inbox.call())) {
+          inbox.give_body(Buffer::allocate(inbox.body_bytes()));
+        } else {
+          bytes = inbox.take_early_marks(bytes);
+        }
         if (inbox.stage() != Inbox::Stage::complete) continue;
         const Message message = inbox.take();
         if (message.kind == Kind::held) continue;
@@ -44,7 +51,17 @@ TEST(Passes, EachBodyArrivesWholeOrNotAtAllHoweverTheBytesAreCut) {
         outbox.push(Kind::call, call++, std::move(message));
       }
       if (outbox.offering() && random() % 2 == 0) outbox.release_byte();
-      if (outbox.offering() && random() % 2 == 0) outbox.release({});
+      if (const auto offered = outbox.offering(); offered && random() % 2 == 0) {
+        // The server's `go` may cross the pass.
+        const bool withdraws = random() % 2 == 0;
+        if (!withdraws || random() % 2 == 0) asked.insert(*offered);
+        if (withdraws && outbox.withdraw(*offered)) {
+          due[*offered] = {};
+        } else {
+          asked.insert(*offered);
+          outbox.release({});
+        }
+      }
       std::array<ByteView, 8> pieces;
       if (outbox.empty() || outbox.held()) continue;
       const ByteView next = outbox.gather(pieces).front();
@@ -79,6 +96,40 @@ TEST_F(PassingCalls, OneFailsWithoutReachingTheHandlerAndTheNextGoesOn) {
   Result<Incoming> echoed = ask(*channel, offer_of(echo, body, false));
   EXPECT_EQ(text_of(echoed.value().body), text_of(body));
   EXPECT_EQ(kept.size(), 0U);
+}
+
+// More of them than may pass early, so both ways are taken.
+TEST_F(PassingCalls, AWithdrawnOfferNeedsNoTurn) {
+  const Buffer body = random_bytes(MiB);
+  ask(*channel, {.type = echo}).value();
+  std::shared_ptr<Window::Turn> full;
+  inflow->acquire(64 * MiB, Priority::checkpoint, [&](auto turn) { full = std::move(turn); });
+  const auto withdraw_one = [&] {
+    const auto ticket = channel->call(offer_of(keep, body, false), 60s, [](const Result<Incoming>&) {});
+    std::this_thread::sleep_for(10ms);
+    channel->cancel(ticket);
+  };
+  for (std::size_t left = tuning::most_passed_turns; left > 0; --left) {
+    withdraw_one();
+    EXPECT_TRUE(ask(*channel, {.type = echo}).ok());
+  }
+  for (int left = 3; left > 0; --left) withdraw_one();
+  full.reset();
+  Result<Incoming> echoed = ask(*channel, offer_of(echo, body, false));
+  EXPECT_EQ(text_of(echoed.value().body), text_of(body));
+  EXPECT_EQ(kept.size(), 0U);
+}
+
+TEST_F(PassingCalls, WithdrawalsThatRaceTheirTurnsLeaveTheOtherBodiesWhole) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 200; ++round) {
+    const Buffer body = random_bytes(tuning::paced_body_bytes + random() % 1000, random());
+    const auto ticket = channel->call(offer_of(echo, body, false), 60s, [](const Result<Incoming>&) {});
+    std::this_thread::sleep_for(std::chrono::microseconds(random() % 300));
+    channel->cancel(ticket);
+    Result<Incoming> echoed = ask(*channel, offer_of(echo, body, false));
+    ASSERT_EQ(text_of(echoed.value().body), text_of(body)) << round;
+  }
 }
 
 }  // namespace
