@@ -37,6 +37,7 @@ std::vector<format::Extent> extents_of(const std::vector<Part>& parts) {
 
 TEST(KeyList, AVariableOfWideFramesIsOneExtent) {
   std::vector<Part> parts;
+  parts.reserve(8);
   for (std::uint32_t frame = 0; frame < 8; ++frame) parts.push_back({frame, 3 * 65'536, 65'536});
   EXPECT_EQ(extents_of(parts).size(), 1U);
 }
