@@ -61,7 +61,7 @@ A reader asked the buffer twice for such a range, and then waited for the archiv
 [A patch](dying-nodes-restart.patch) sends those ranges to the archive at once, after the first has come from there. It took 11.5, 9.6 and 11.1 s, which is too little to tell, and is not in use. The rest was not traced.
 
 **Now the archive is one more place for a data shard.** Once more nodes have failed or are down than parity covers, a fetch asks it for as many shards as are short, beside its other requests. The segment's owner cannot check such bytes, so it neither shares nor keeps them, and the reader checks the frames as always.
-If the archive fails or lacks them, the fetch forgets that it asked, and goes on as before. Side by side on a busy machine, the old code took 11.7 and 9.7 s, and the new **4.8 and 4.9,** where healthy restarts took 3.5 and 3.6. The nine links that are left need 4.2 s.
+If the archive fails or lacks them, the fetch forgets that it asked, and goes on as before. In turn on a busy machine, 0c190bc0 took 10.9, 12.9 and 12.1 s, and the new code **4.8, 5.0 and 4.6,** where healthy restarts took 3.5 to 3.6. The nine links that are left need 4.2 s.
 Nodes that answer that they lack their shards still send the reader to the archive for all of the range, as that looks like an eviction.
 
 ## Spares or second slots

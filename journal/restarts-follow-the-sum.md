@@ -96,4 +96,5 @@ They made a lone reader slower, 0.66 to 0.74 s against 0.56 to 0.62. So a segmen
 
 - **The meeting** took 2.1 s of 11.8 on 250 real hosts. Nothing here shortens it, and none of this has run on real hosts.
 - The order acts at the link. A node that lacks CPU or disk keeps no line there, and only the map's wait and the races help it. A host's proxy passes reads on as they came.
+- One restart of `bench/shifting_nodes.py` once took 11.7 s with no slow link. Four more took 5.7 to 6.0 s, so its cause is still unknown.
 - The index does not say where a detour ended, so such a shard costs a round trip and three more requests.

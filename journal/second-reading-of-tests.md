@@ -177,3 +177,13 @@ The 40 cases that moved to `test_eviction_looks.py`, `test_draining_again.py` an
 The reader's own edit, which repeats a `recover` that a stall has interrupted, was read by another developer. It repeats only for exit 6 with that one message, checks each try for a sanitizer's report, and ends with the same demand.
 That developer also read `withdraws_its_second`, which is weaker again since a fix was undone. Its harder case is the open bug `exec-restarts-from-a-withdrawn-checkpoint`.
 So were the unit tests of a quota's loans to `save --base`, which follow the undoing of that fix, and a new test of `verify`'s time limit. That asserted nothing if the limit came before the damage, and now tries a longer one.
+
+## Four tests changed between 0830dd1 and 0c190bc0
+
+A tester (a model) read them, and changed none.
+
+- **`wire_fuzz`** is stricter: a paced message has a body exactly unless it passed. Only the sender's lag is no longer compared.
+- **`test_recover`** pauses the old cluster only for the recovery, and still checks what it does afterwards.
+- **`test_formats`** vouches for the disks of a sample that stopped in an outage. It does not check that the cluster would have waited.
+- **`test_borrowed`** moved two tests from nine nodes to seven. On nine, 0c190bc0 failed 3 of 150 runs, each time as the test waited for the coordinator to get a shard. In the one such run that was allowed to go on, the version committed with the right bytes once the others resumed.
+  So the test's wait hung, and the store did not. That the coordinator held the stripe's spare slot is still inferred. On seven nodes 40 runs of 40 passed. But with no spare there, these two no longer send changed memory on a detour.

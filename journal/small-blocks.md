@@ -34,3 +34,17 @@ They were timed only together, three times in turn on an idle machine with 16 no
 
 The index takes 50 ms of the commit. Three homes unpack, merge and pack every entry for 64 ranges, on four threads each, which is probably its limit. Sending a lone list's chunks as they are would take them out of it.
 Encoding takes about a third of a rank's CPU time, and starts only after the last put. It cannot start sooner without sorted runs that the home merges, since an entry names its segment's final place.
+
+## What a tester (a model) tried
+
+It found no fault in the shared frames, the nodes' lookups, the exchange of rows or Python's plain arrays.
+
+| Trial | Count |
+|---|---|
+| Random blocks from empty to just over 4 KiB, with some large ones: copied, borrowed, streamed and strided, between small boxes, with keys of up to 900 bytes in four orders. One or three ranks, bases, erasures, `reuse`, background commits and 8 MiB of memory. All were read back, and in strides after a restart, some evicted | 357 versions, 1.5 million blocks |
+| Odd places for a read, keys put twice and a stream that fails, beside 0c190bc0 | 130 calls, with the same outcomes and messages |
+| Restarts of 40 to 3,000 of 300,000 keys on a base, with absent and erased keys: healthy, beside a paused node, with two and three dead, and evicted | 6 restarts |
+| Random views of two files under `cairn exec`, with idle ranks, split calls and overwrites, given back unsaved and compared with a plain run, under OMPIO and ROMIO | 32 programs |
+
+In three of those programs plain OMPIO differed from plain ROMIO, and `cairn exec` agreed with ROMIO. A file that was opened and never written is not given back, as in 0c190bc0.
+Not tried: device memory, a call of over 128 MiB through a view, C and Fortran, and faults during the catalog's new way to write, which was only read.
