@@ -16,7 +16,6 @@ matplotlib. The source compiled only with clang.
 
 Five calls or constants were too new. `make bundle` and `make wheel` take that way by default, since an artefact for other hosts that
 does not start there is no default. The wheel's tag comes from the symbol versions that its files need.
-The bundle has 52 MB and the wheel 22 MB, much of it ICU's tables, which conda-forge's curl and SQLite bring.
 
 Its cipher is OpenSSL 3.6's, not libipsec-mb's. On an idle EPYC with AVX-512, 4 GB of random bytes with TLS from 32 ranks to 16 nodes stalled
 the bundle for 0.69, 0.57 and 0.59 s, and the usual build for 0.61, 0.56 and 0.56 s, in turn. So it costs 2 to 12%, and 6% in the median.
@@ -31,6 +30,20 @@ Three traps:
 - **No note segment.** `isolate.py` put its longer string table in the place of a note's header, and conda-forge's libraries have no notes.
   A trial took `GNU_RELRO`'s header, which leaves OpenSSL's tables writable. Moving the headers to the file's end does not survive `strip`.
   So it joins the first two segments, tables and code, as linkers did before 2018.
+
+## Its size
+
+The bundle had grown to 81 MB, and each rank mapped 57 MB from it. It held ICU three times, for curl's list of public suffixes and for SQLite.
+
+| Step | The bundle | A rank maps |
+|---|---|---|
+| A SQLite without ICU, and `packaging/no_suffixes.c` in the place of libpsl | 39 MB | 24 MB |
+| One set of files for the private libraries of `libcairn.so` and `cairn exec`, a stripped object service, and `--gc-sections` | 27 MB | 23 MB |
+
+curl asks libpsl only about cookies, which Cairn never turns on. conda-forge's last curl without it is 8.21, and pinning that would have ended its security fixes. Building curl would have slowed every CI.
+
+The goals were 25 and 15 MB. What stands in the way of the first is the programs' own set of OpenSSL, libstdc++ and curl, about 6 MB packed: `isolate.py` renames a whole set at once, and takes no program.
+Of the second, libcrypto has 6.8 MB, Cairn 5.4 and libstdc++ 3.6. Loading curl only for a read from S3 would save 3.3, which is not enough, so OpenSSL would have to be linked statically too. Neither was tried. `gzip -9` saves 0.2 MB for 9 s.
 
 ## An old or a new C++ runtime
 
