@@ -80,11 +80,11 @@ void OpenRepair::advance(OpenVersions& versions) {
 void OpenRepair::note_deaths(const OpenVersion& version, Watch& watch) {
   const NodeSessions& roster = state_.roster;
   if (std::exchange(watch.rushed_at, roster.upheavals()) == roster.upheavals()) return;
-  std::vector<NodeId> gone = roster.map().down_nodes();
-  std::erase_if(gone, [&](NodeId node) { return !version.most_bytes.contains(node); });
-  if (std::ranges::includes(std::exchange(watch.gone, gone), gone)) return;
+  // A new coordinator does not know which of these had shards.
+  const std::vector<NodeId> gone = roster.map().down_nodes();
+  if (std::ranges::includes(std::exchange(watch.gone, gone), gone) || !version.rises) return;
   // Only once, so that a node which comes and goes cannot keep the other repairs waiting.
-  if (watch.pressed_until == 0ms && version.rises) {
+  if (watch.pressed_until == 0ms) {
     watch.struck = state_.now;
     watch.pressed_until = version.rises->second + write_lull;
   }

@@ -29,8 +29,8 @@ class OpenRepair {
     Millis retry_at{0};
     std::vector<TaskScheduler::Handle> rush;
     std::uint64_t rushed_at = 0;  ///< In upheavals.
-    std::vector<NodeId> gone;     ///< Those that had shards of it and were down then.
-    Millis struck{0};             ///< When the first was.
+    std::vector<NodeId> gone;     ///< Those that were down then.
+    Millis struck{0};             ///< When the first node died under it.
     Millis pressed_until{0};      ///< For as long as its ranks have been storing ever since.
     /// By group and slot, who held those that have changed hands since `groups`.
     std::map<std::pair<std::size_t, std::size_t>, NodeId> old_holders;

@@ -173,6 +173,16 @@ TEST_F(Deaths, TheMarginIsRebuiltWhileTheRanksWrite) {
   EXPECT_EQ(urgent[0].lost_slots, (LostSlots{{0, 0b1100}}));
 }
 
+TEST_F(Deaths, ANewCoordinatorDoesTheSame) {
+  dead = {3};
+  fail_over();
+  store_for(3s);
+  EXPECT_THAT(others, testing::IsEmpty());
+  dead = {2, 3};
+  store_for(3s);
+  EXPECT_EQ(urgent.size(), 2);
+}
+
 TEST_F(Deaths, OtherRepairsWaitOnlyWhileTheRanksKeepStoring) {
   dead = {3};
   store_for(5s);
