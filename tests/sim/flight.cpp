@@ -46,7 +46,7 @@ void Flight::count(const commit::Holding& holding) {
   world_.counts["shards sent twice"] += flight_.repeats();
 }
 
-void Flight::call(std::size_t place, std::function<Reaction(Node&)> serve) {
+void Flight::call(std::size_t place, const std::function<Reaction(Node&)>& serve) {
   Node& node = world_.node(flight_.places()[place].node);
   calls_[place].heard = world_.now();
   const auto answer = [weak = weak_from_this(), place,

@@ -30,7 +30,7 @@ class Flight : public std::enable_shared_from_this<Flight> {
 
   Instant now() const { return Instant() + world_.now(); }
   /// Runs `serve` on the place's node, and what that returns on the sender, if the call still counts.
-  void call(std::size_t place, std::function<Reaction(Node&)> serve);
+  void call(std::size_t place, const std::function<Reaction(Node&)>& serve);
   void offer(std::size_t place);
   void take_turn(std::size_t place);
   void count(const commit::Holding& holding);

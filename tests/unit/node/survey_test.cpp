@@ -19,7 +19,7 @@ TEST(Survey, ANodeThatDoesNotAnswerIsAskedOnceAndCountsAsDown) {
   std::atomic<int> asked = 0;
   test::FakeNodes nodes(count, [&](NodeId node, net::Router& router) {
     router.on_call<protocol::FindShards>(
-        [&, node](const protocol::FindShards& request, net::Call<protocol::FindShards> call) {
+        [&, node](const protocol::FindShards& request, const net::Call<protocol::FindShards>& call) {
           if (node == 1) return ++asked, call.reply(Status{Errc::unavailable, "silent"});
           protocol::FindShards::Reply reply{.boot = 1};
           for (std::uint32_t place = 0; const format::ShardId& id : request.shards) {
