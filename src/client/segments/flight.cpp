@@ -161,6 +161,8 @@ void Flight::free_spares(std::uint32_t shard, Instant now) {
 // Nobody knows which of the waiting shards' nodes will be the last. So a spare that took one of many would
 // mostly take the wrong one, and leave the stripe waiting for the slowest node.
 bool Flight::spares_suffice(const Map& map, Instant now) const {
+  // By now they are all last.
+  if (now - last_synced_ >= slow_grace + (last_synced_ - began_)) return true;
   int waiting = 0;
   std::uint32_t free = 0;
   for (std::uint32_t shard = 0; shard < shards_; ++shard) {

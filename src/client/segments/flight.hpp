@@ -95,7 +95,7 @@ class Flight {
   std::set<std::uint32_t> guests_to_send_home(const Map& map, Instant now) const;
   /// Once its own node has it too.
   void free_spares(std::uint32_t shard, Instant now);
-  /// Whether sound ones are free for all the shards that want one.
+  /// Whether sound ones are free for all the shards that want one, or those have waited too long for that.
   bool spares_suffice(const Map& map, Instant now) const;
   bool may_leave_out(const Map& map, std::uint32_t shard, Instant now);
   void suspect(NodeId node, Millis time) { suspects_[node] = std::max(suspects_[node], time); }

@@ -233,6 +233,15 @@ TEST(Flights, SparesAreKeptForTheSlowestOfNodesOfAllSpeeds) {
   }
 }
 
+// They answer, so nothing calls them failed, and no spare suffices for all of their shards.
+TEST(Flights, OneMoreCrawlingNodeThanSparesDoesNotSetTheStall) {
+  for (const auto& [count, spares] : {std::pair(8U, 1U), {12, 2}, {16, 3}}) {
+    Checkpoint checkpoint(1, count, 1);
+    for (NodeId node = 0; node <= spares; ++node) checkpoint.nodes[node].slowness = 1000;
+    EXPECT_LT(checkpoint.run(32).count(), 10'000) << count;
+  }
+}
+
 TEST(Flights, SparesStandInForNodesThatHangDieOrAreFull) {
   for (std::uint64_t seed = 0; seed < 40; ++seed) {
     Checkpoint checkpoint(seed, 16, 1);
