@@ -90,5 +90,6 @@ The skip now holds in every frame of an extent, which no stored extent contradic
 
 ## Not done
 
+On one machine, a start of 100 and of 200 nodes costs the same 12 and 31 CPU seconds as before, and an idle node wakes as often: 83 and 43 times a second (one run each).
 A restart's meeting took 2.1 s on 250 hosts, and is still not traced. By the code, each new process needs two handshakes, the map, two rounds that wait for the slowest host, and a claim.
 A new term no longer waits for nodes whose ports refuse, which had cost 5.9 s when three died at once. That has not been timed.

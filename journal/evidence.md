@@ -58,3 +58,13 @@ The cost: a writer that needs much more than its run's last version may wait for
 - **Finished runs that hold the room.** A run's first version cannot be foreseen, and a read counts for 5 s. So each small restart point costs about seven requests within the stall, and 1,000 cannot fit into 70 ms.
   A small read could stand for the look as well, which would save two of the seven. That was not built.
 - **An archive 1.2 s away.** A look is already one round trip of the ten. It could run beside the log's entry, but the table would then record losses of versions that are not yet persisted. The other round trips keep two clusters out of one archive.
+
+## What a tester (a model) tried
+
+| Tried | Result |
+|---|---|
+| 72 seeds on 4 to 8 nodes. A restart point of 1 to 5 ranks, in some with a base, got one to three flipped bytes anywhere in its packs. One to three versions of random size then took the room, and in half of the seeds a node or the coordinator was killed | It always read back, could be persisted again, and then read whole from the archive alone |
+| The same, with a planted fault that reads less than it clears | The check failed, at seed 4 |
+| Six runs of 260 tries to save, side by side with the code before the change: steps that repeat or go back, `--keep-every` changed every 20 versions, failovers, and in three of them marks | Both kept the same versions throughout |
+
+Not tried: over 255 ranks, which share lanes; several disks in a node; the rebuilding of an older base in an outage; and any speed.

@@ -29,7 +29,7 @@ struct Builders {
     race->start(nodes);
   }
 
-  void build(NodeId node, const BuildRange& range, Callback<BuiltRange> done) {
+  void build(NodeId node, const BuildRange& range, const Callback<BuiltRange>& done) {
     const BuiltRange built{.entries = range.pages_nonce};
     if (range.pages_nonce >= spare_nonces) {
       EXPECT_TRUE(repeated_on.emplace(range.pages_nonce - spare_nonces, node).second);
