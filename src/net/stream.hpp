@@ -24,6 +24,8 @@ class Stream {
   virtual Result<std::size_t> write(std::span<const ByteView> pieces) = 0;
   /// The next write will be followed by another at once, so it need not send a short last packet.
   virtual void more_follows() {}
+  /// About how many bytes a write would move now, or 0 if that is unknown.
+  virtual std::size_t room() { return 0; }
 
   /// The next byte on the wire, if one has come. It is left there.
   virtual Result<std::optional<std::byte>> peek() = 0;

@@ -35,6 +35,7 @@ class WireStream final : public Stream {
     wire_.from_cairn += taken;
     return taken.size();
   }
+  std::size_t room() override { return wire_.capacity - wire_.from_cairn.size(); }
   Result<std::optional<std::byte>> peek() override { return std::optional<std::byte>(); }
   void when_readable(std::function<void()>) override { wire_.awaited = true; }
   void when_writable(std::function<void()> ready) override { wire_.writable = std::move(ready); }

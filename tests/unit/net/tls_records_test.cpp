@@ -127,6 +127,15 @@ TEST_P(Records, ReachOpenSslWholeThroughASocketThatFills) {
   }
 }
 
+TEST_P(Records, FillASocketAtOnceAndKeepLittleBesideIt) {
+  read_all();
+  const std::string sent = random_text(MiB);
+  ASSERT_GE(write(sent), 512 * KiB);
+  wire.capacity = wire.from_cairn.size() + 20 * KiB;
+  EXPECT_LE(write(sent), 128 * KiB);
+  EXPECT_EQ(write(sent), 0U);
+}
+
 TEST_P(Records, GetANewKeyBeforeTheOldWearsOut) {
   read_all();
   count_key_updates();
