@@ -45,7 +45,7 @@ That is **2.1 times, where the aim was 1.25** and [the roofline with TLS](node-i
 
 | Change | Effect | |
 |---|---|---|
-| Seal 33 records for a system call in place of 8 | Idle, 12 cores, as a trial with 32: out 1.30, 1.35, 1.34 to 1.15, 1.20, 1.17; the sender 1.19 to 1.15. Busy: within the noise | Kept. A socket that leaves bytes goes back to 8, as those must be copied |
+| Seal 33 records for a system call in place of 8 | Idle, 12 cores, as a trial with 32: out 1.30, 1.35, 1.34 to 1.15, 1.20, 1.17; the sender 1.19 to 1.15. Busy: within the noise | Kept, as far as the socket says that it has room |
 | Open records in steps that prefetch their place, and take steps of 3 KiB | The cipher alone, on cold memory: 0.104 to 0.082 to open, and 0.089 to 0.085 to seal. In a node, within the noise | Kept |
 | No limit on `malloc`'s heaps, in place of eight | Idle: in 0.95, 0.99, 1.07 to 0.92, 0.89, 0.97 on 4 cores, and 1.26, 1.26, 1.31 to 1.20, 1.30, 1.16 on 12 | The limit stays, as it stops [a creep](creep.md), but is six more than the network threads |
 | No limit, in place of that one | Busy, medians of five: 0.61 and 0.62 | So it costs nothing that we can see |
@@ -54,6 +54,9 @@ That is **2.1 times, where the aim was 1.25** and [the roofline with TLS](node-i
 | Writes of 4 MiB; 16 threads for the disk; four times the bytes in flight | Idle: each within 4% | Not kept |
 | Reads of 32 records, with a mark of 512 KiB; Cubic; no fast bins in `malloc` | Idle: none | Not kept |
 | `SCHED_BATCH` for the disk's threads; huge pages for `malloc` | Idle, 4 cores: 8% each, but the runs that they followed were each series' first | Not kept. Those threads also serve cells, and each heap would take 2 MiB |
+
+The first build guessed the socket's room from the last batch, so a paused reader could leave [512 KiB outside any budget](cost-of-a-byte-tested.md). The tables above are of that build.
+Asking the kernel brings the bound back to 128 KiB at no cost that shows: out 0.59, 0.55, 0.57 against 0.62, 0.65, 0.53. But the nodes' peak in that test stayed at 82 to 85 MiB, against 70 to 84, so its rise is not explained.
 
 ## io_uring and zero-copy sends
 
