@@ -7,6 +7,8 @@ The languages' figures are from commit dc4ffa7, and those for files from fbed9e3
 
 ## The languages
 
+[A later benchmark](every-interface.md) has replaced this one.
+
 ```sh
 make install wheel PREFIX=/var/tmp/cairn-prefix
 python3 bench/interfaces/languages.py /var/tmp/cairn-prefix --rounds 4

@@ -11,6 +11,7 @@ Each language has a program `cases RUN DATA BLOCKS NZ NY NX`, which prints lines
 import argparse
 import os
 import shutil
+import signal
 import statistics
 import subprocess
 import sys
@@ -178,6 +179,7 @@ def main() -> None:
     parser.add_argument("--rounds", type=int, default=3)
     parser.add_argument("--folder", default="/dev/shm", help="for all data; a disk would hide overhead")
     options = parser.parse_args()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)  # So that the cluster is removed.
     with tempfile.TemporaryDirectory(dir=options.folder) as work:
         bench = Bench(options.tree.resolve(), Path(work))
         for name in options.inputs:
