@@ -91,5 +91,9 @@ The skip now holds in every frame of an extent, which no stored extent contradic
 ## Not done
 
 On one machine, a start of 100 and of 200 nodes costs the same 12 and 31 CPU seconds as before, and an idle node wakes as often: 83 and 43 times a second (one run each).
-A restart's meeting took 2.1 s on 250 hosts, and is still not traced. By the code, each new process needs two handshakes, the map, two rounds that wait for the slowest host, and a claim.
+
+A restart's meeting took 2.1 s on 250 hosts, and was not traced there. One host's 128 new processes on four cores of a busy machine, with 64 nodes elsewhere, needed 0.46 and 0.51 s in two runs.
+The first round ended after 0.26 s and cost each 4.5 ms of CPU, which includes its first handshake and the map. The second round cost 0.2 ms, and the claim, with a second handshake, 1.4.
+All hosts wait for the slowest in the first round. So we infer that a slow host which had lost half of its CPU set the 2.1 s. Nothing was changed.
+
 A new term no longer waits for nodes whose ports refuse, which had cost 5.9 s when three died at once. That has not been timed.
