@@ -49,6 +49,13 @@ A mend joins those with the read segments from the archive, even in one pack.
 - Nodes' parts differ a little. What is added to a read counts no longer than that read does.
 - An order to evict, and a writer that was refused, still have all of it read.
 
+`DOWN=2 VERSIONS=4 bench/capped_loop.sh`, three times in turn, under a load of 50 to 100. A version needs 11.2 s.
+
+| | A cycle, s | Over 11.2 s |
+|---|---|---|
+| Read whole | 26.8, 28.6, 27.0 | 2.4 to 2.6 |
+| Read in part | 20.6, 18.3, 20.5 | 1.6 to 1.8 |
+
 **The goal of 1.3 cannot be met on this stand-in.** It caps both directions together, so the two fifths alone make 1.4. To drop only parity would need no read, but it frees a third, and leaves the last copy with no spare.
 
 The cost: a writer that needs much more than its run's last version may wait for several reads, each with its own round trips.
@@ -56,6 +63,8 @@ The cost: a writer that needs much more than its run's last version may wait for
 ## What still stands in the way
 
 - **Finished runs that hold the room.** A run's first version cannot be foreseen, and a read counts for 5 s. So each small restart point costs about seven requests within the stall, and 1,000 cannot fit into 70 ms.
+  On an idle machine, with versions of 100 MB that stall for 0.08 s, 2,000 such runs made the first two stalls 0.48 to 0.60 and 0.25 s before the table, and 0.40 to 0.68 and 0.31 to 0.54 s with it.
+  Nodes then named a part of each tiny version in every question. They no longer do, which has not been timed.
   A small read could stand for the look as well, which would save two of the seven. That was not built.
 - **An archive 1.2 s away.** A look is already one round trip of the ten. It could run beside the log's entry, but the table would then record losses of versions that are not yet persisted. The other round trips keep two clusters out of one archive.
 

@@ -186,6 +186,9 @@ std::optional<format::Reach> ShardStore::reach_of_next(TxnId txn, std::uint64_t 
   const auto capacity = static_cast<double>(impl_->state.capacity_bytes());
   const std::uint64_t evictable = holdings.used_bytes() - holdings.leaving_bytes() - holdings.pinned_bytes();
   double left = std::max(static_cast<double>(evictable + pinned_bytes) - capacity, least * capacity);
+  // Finished runs may hold the room by the thousand, and their parts would fill every question.
+  const std::uint64_t charge = holdings.shard_charge(txn);
+  if (charge > 0 && static_cast<double>(charge) < least * capacity) return std::nullopt;
   format::Reach reach;
   // Its shards come first, and its staged copies may go at any turn.
   for (const File* file : holdings.files_of(txn)) {

@@ -132,7 +132,7 @@ class ShardStore {
   /// bytes. It looks further while it passes some over, and adds some of those.
   std::set<TxnId> next_evicted(std::uint64_t bytes, std::size_t most) const;
   /// What those of its files hold that must go for so many bytes to be pinned, and for at least that part of
-  /// the capacity. Empty if that is not known.
+  /// the capacity. Empty if that is not known, or if it has less.
   std::optional<format::Reach> reach_of_next(TxnId txn, std::uint64_t pinned_bytes, double least) const;
   /// Evicts the `cleared` among the files that would have to go for that many bytes to be free. Returns the
   /// transactions to ask about for the rest, or none if there is the room.
