@@ -105,7 +105,8 @@ class ServerConnection final : public Connection {
   using Use = std::function<void(ServerConnection&, std::shared_ptr<Window::Turn>)>;
 
   /// `use` gets no turn if the client has meanwhile gone silent or begun to lag, and must then ask again.
-  void ask_for_turn(Window& window, std::size_t bytes, Priority priority, Use use, std::uint8_t precedence);
+  void ask_for_turn(Window& window, std::size_t bytes, Priority priority, const Use& use,
+                    std::uint8_t precedence);
   bool lagging() const { return server_->lapses.lagging(handle_->client()); }
   bool absent() const { return presence_.absent(loop()->awake()); }
 
