@@ -42,7 +42,7 @@ The link's window has a controller. The 144 MB of received shards behind it had 
 | 12 nodes, 2 slow | 1.13 | 1.66 |
 | 8 nodes, 1 slow | 1.17 | 1.95 |
 
-A wrong guess: shards that are late by chance use up the spares, so only a stripe's last ones should get them. With a sooner second send, that changed 1.14 to 1.23 and 1.57 to 2.02 with six slow nodes. It helped only deep queues among 8 or 12 nodes, by a tenth. Dropped.
+A wrong guess: shards that are late by chance use up the spares, so only a stripe's last ones should get them. With a sooner second send, that changed 1.14 to 1.23 and 1.57 to 2.02 with six slow nodes. It helped only deep queues among 8 or 12 nodes, by a tenth. Dropped, until [a trace of real hosts](idle-in-a-write.md) showed that the model was wrong.
 
 So a node now bounds its backlog by time. The steps, in `backlog_test`'s model of a disk that syncs in batches:
 

@@ -41,14 +41,34 @@ Where links are the limit, `auto` is within 4% of `best` from the first version 
 
 **Where cores are the limit, the aim of 5% is missed.** Run by run, the first stall is 11 to 20% over `fast` on 32 cores, and 15 to 35% on six. On six the later ones are a median of 14% over. On 32 they were level in two runs, and 52 and 81% over in the third, which was not traced.
 The likely cause is that the rule takes the longer of two times, which holds only if they overlap. On shared cores they add up, and a writer that tries the best codec slows the nodes that it then measures.
-The next thing to try is to demand, of a thread that gets under a whole core, that a level costs less than the time that it *saves*.
+[A later rule](#where-cores-are-short) answers that.
 
 Where the archive is the limit, the stalls from the fifth version on were 6.5 to 6.7 s at 0830dd1e. They are now 4.39 to 4.63 in two runs, with means of 4.50 and 4.49, and 4.46 to 4.56 with `best`, whose mean is 4.51. The drain used 0.996 and 0.999 of the rate.
 That is [the loop](full-archive.md) with `LINK=400000000 ARCHIVE=40000000 BYTES=400000000 CAPACITY=110000000 RANKS=6 VERSIONS=14` and `--data MESH`.
 
+## Where cores are short
+
+On 32 real hosts with 128 ranks on 4 cores, the rule chose the modelled codec from the second version on: 7.1 and 6.0 s, against 4.5 with `fast`. Sound hosts were no slower for it, but weak ones compressed until 6.7 s.
+The drain was not the cause, as under a tenth of that buffer was in use. Sending seemed slow because it needed the same cores.
+
+So a wait for a core now counts three times, since the best level saves a third of the sending and overlaps with none of it. A weak host waits longest, and so compresses least. A level is also taken to cost at least two or four times the fast one, so that a crowded thread need not try it.
+A drain that is behind is still compared with the plain time. Writers with helper threads keep the old rule.
+
+In the unit tests' model with shared cores, it stays within 11% of the better fixed effort. **Crowded ranks on slow links can lose,** by up to a half, as the rule cannot see that the sending needs no core. The host's idle time would tell.
+Not built: the coordinator telling the last ranks to hurry. In a job with a few large ranks, those would never compress hard.
+
+With six cores for all and 1 GB, in three rounds at raised priority on a busy machine:
+
+| Seconds | First stalls | The median of nine later ones | Ratio |
+|---|---|---|---|
+| Before: `auto`; `fast` | 0.87 to 1.51; 0.80 to 1.17 | 0.64; 0.55 | 1.53; 1.48 |
+| After: `auto`; `fast` | 0.83 to 1.78; 1.12 to 1.44 | 0.55; 0.57 | 1.51; 1.48 |
+
+The first stalls are too noisy to show anything. On capped links, on an idle machine, the ratio stayed at 2.17.
+
 ## What it costs
 
 - A first version cannot know that the archive is the limit. In the loop it gets the fast codec, so the third stall is 6.2 to 6.9 s, once. With `best` that wait comes a version later, and is 5.1 s.
-- A drain counts as behind from a third of the buffer on. A burst that would have fitted then pays for the best codec: on 32 real hosts that were short of cores, 5.7 to 6.4 s against 5.2 to 6.4 with `fast`.
+- A drain counts as behind from a third of the buffer on. A burst that would have fitted then pays for the best codec: that has not been measured apart from [a lack of cores](#where-cores-are-short).
 - The rule asks what a level costs, and not what it saves. Floats that are noise get the modelled codec's try whenever there is time for it.
 - Links that leave time now cost CPU from the first version on: over three times the fast codec's.

@@ -37,7 +37,7 @@ Single jobs on links of 25 MB/s, at real-time priority on the busy machine. The 
 | In its place, never under 100 ms of its rate | 2.2 | 2.4 |
 | In its place, a least window of 3 MB; of 6 | 2.1 to 2.2; 2.0 to 2.1 | 2.1; 2.2 |
 
-The bold row is today's. Large fixed windows gain up to 15% more, but would overrun a site's switch, where senders are never busy elsewhere. The rule of a full link gains 4 to 8%, which is near the noise, and was not tried on a site's links.
+The bold row was kept, and later [got a floor](idle-in-a-write.md). Large fixed windows gain up to 15% more, but would overrun a site's switch, where senders are never busy elsewhere. The rule of a full link gains 4 to 8%, which is near the noise, and was not tried on a site's links.
 [Its patch](own-hosts.patch) has the switches. **Wrong guesses:** that BBR held the flows back, and that the delay of `go` in its own host's queue was the cause. `fq_codel`, which most real hosts have, could not be tried.
 
 ## With detours and the new effort
