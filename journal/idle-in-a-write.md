@@ -60,7 +60,7 @@ Three runs each, in turn, of 0c190bc0 and a build with these rules and the other
 | `bench/shifting_nodes.py --versions 5`: the median of twelve later stalls | 7.1 | 6.1 | 6.2 |
 | The worst two | 11.2, 10.1 | **52.1**, 8.1 | 8.1 |
 
-**The 52 s left no log,** and did not recur in 44 later stalls on a busy machine. Its commit took 35 s, and the nodes received 1.8 times the bytes, as in a repair of every version.
+**The 52 s left no log,** and did not recur in 36 later stalls on a busy machine. Its commit took 35 s, and the nodes received 1.8 times the bytes, as in a repair of every version.
 Two traced stalls of 12.7 s both had the coordinator on a slow link. Its queue overflowed with shards that were then sent elsewhere too, and in one of them it called five sound nodes down. That is the likely cause, and it is older than these rules:
 
 | `--slow-coordinator`, on the busy machine | Later stalls, s | Sound nodes called down |
