@@ -64,7 +64,7 @@ With six cores for all and 1 GB, in three rounds at raised priority on a busy ma
 | Before: `auto`; `fast` | 0.87 to 1.51; 0.80 to 1.17 | 0.64; 0.55 | 1.53; 1.48 |
 | After: `auto`; `fast` | 0.83 to 1.78; 1.12 to 1.44 | 0.55; 0.57 | 1.51; 1.48 |
 
-The first stalls are too noisy to show anything. On capped links, on an idle machine, the ratio stayed at 2.17.
+**On 250 real hosts [it did not help](idle-in-a-write.md#on-250-hosts):** `best` was faster there than `auto`. A weak host may lack the CPU to send more than to compress. Here, the first stalls are too noisy to show anything. On capped links, on an idle machine, the ratio stayed at 2.17.
 
 ## What it costs
 

@@ -47,6 +47,18 @@ So wide windows are no cure by themselves: with 4,000 shards on their way, trans
 
 The floor follows what the link has just carried in 250 ms, up to 4 MiB, since a fixed one would hold seconds of a slow link. Overflows and cell reads take it away. An overflow now means that half of the last dozen transfers lost a packet: one of three was common on sound links.
 
+## On 250 hosts
+
+One job each of 1c8824ec, which has the rules as built. The earlier build's first stall on those machines was 40.6 s.
+
+| Effort | First stall, s | Later ones | Stored, GB |
+|---|---|---|---|
+| `auto` | 27.5 | 10.9, **30.3**, 11.5 | 168, and then 115 to 121 |
+| `best` | 18.0 | 10.7, 8.8 | 113 |
+
+With `best`, 90% of the hosts had ended after 5.1 to 6.6 s, and until then cores were idle for nodes for 7 to 19% of the time, against 51% in a first version before. The last hosts lost 53 to 64% of their CPU, and their nodes took under a tenth of the mean bytes.
+**So the stall itself is now that of the weakest host's own ranks, and later ones did not improve.** `auto` still chose the hard codec from the second version on, and the fast one was no help in the first. The 30.3 s ended with one of those hosts, and was not traced.
+
 ## On one idle machine
 
 Three runs each, in turn, of 0c190bc0 and a build with these rules and the other changes of that hour. The benchmarks ran side by side.
