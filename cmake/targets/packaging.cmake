@@ -10,3 +10,6 @@ foreach(program cairn cairn-mount cairn-object-service)
   set_target_properties(${program} PROPERTIES BUILD_WITH_INSTALL_RPATH ON)
   target_link_options(${program} PRIVATE LINKER:--disable-new-dtags)
 endforeach()
+
+# Never built here: this only gives `make lint` its flags.
+add_library(no_suffixes_for_lint OBJECT EXCLUDE_FROM_ALL packaging/no_suffixes.c)
