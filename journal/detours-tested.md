@@ -25,8 +25,8 @@ One version of 80 to 96% of the room was written with no drain, on 4 to 20 nodes
 |---|---|---|
 | 8 nodes, two of which pause | Aborted as one that "can never fit", though it committed with no pause, and before detours | Narrow stripes and repeats had counted as its own size, and no longer do. `advise` promises less than before |
 | 20 nodes with three parity shards, and only the machine's load | The same once, though `advise` said that it fits | Passes |
-| 20 nodes, 1 to 4 ranks, 96%, also with no fault | Some nodes fill up first, and it is aborted after 10 s. So it was before detours | Open |
-| 12 nodes with three parity shards, one rank, 90% of the advice, two nodes pause once for 1.5 s | Aborted, as some nodes are full of its own shards | Open |
+| 20 nodes, 1 to 4 ranks, 96%, also with no fault | Some nodes fill up first, and it is aborted after 10 s. So it was before detours | [Fixed](three-deaths.md#room) |
+| 12 nodes with three parity shards, one rank, 90% of the advice, two nodes pause once for 1.5 s | Aborted, as some nodes are full of its own shards | [Fixed](three-deaths.md#room) |
 
 After the fix, 22 of 24 new cases committed. The other two are the last two rows.
 

@@ -85,7 +85,7 @@ A tester (a model) found no loss or wrong answer under pauses, deaths, wipes and
 |---|---|
 | On a loaded machine, 95% of what `advise` allowed was refused as too large | Suspects no longer narrow a stripe that has spares, and second sends need no grant |
 | 96% of what stripes without spares hold was refused after two pauses, on 8 nodes | That is more than `advise` now allows. Spares cost 3 to 6% of the room in a buffer's first half |
-| On 20 nodes, four ranks fill the groups unevenly, so 96% may not fit. So it was before | Open |
+| On 20 nodes, four ranks fill the groups unevenly, so 96% may not fit. So it was before | [Fixed](three-deaths.md#room) |
 
 ## Left
 
@@ -93,4 +93,3 @@ A tester (a model) found no loss or wrong answer under pauses, deaths, wipes and
 - A weak host also sends its own ranks' bytes slowly. Giving its node nothing was not tried, nor was a group with the rank's own host.
 - Index pages with shards under 16 KiB still wait up to a second for a weak node.
 - In racks, a node that is away loads its neighbours, however tight the buffer is.
-- The whole system's simulator draws stripes by the write weights, but makes no detours.

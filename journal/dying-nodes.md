@@ -50,7 +50,7 @@ Commit cd19e66b, three runs on a machine of 32 cores that ran these cases at onc
 | Three of 12, with parity 2 | `--kill 3` | Begun again after 10.1, 10.2 and 10.3 s, and committed | 15 s |
 
 Among 32 nodes the writers end at 5.6 s, and the commit takes 2.1 to 3.0. One node gathers a whole segment, which takes a second of its link, so the node that is dealt two or three decides.
-Gathering each segment in ranges on several nodes would spread that. It is not built.
+That explanation was wrong, and [the goal has since been met](three-deaths.md#two-of-32).
 
 ## A restart with three nodes dead
 
