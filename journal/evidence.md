@@ -64,7 +64,7 @@ The cost: a writer that needs much more than its run's last version may wait for
 
 - **Finished runs that hold the room.** A run's first version cannot be foreseen, and a read counts for 5 s. So each small restart point costs about seven requests within the stall, and 1,000 cannot fit into 70 ms.
   On an idle machine, with versions of 100 MB that stall for 0.08 s, 2,000 such runs made the first two stalls 0.48 to 0.60 and 0.25 s before the table, and 0.40 to 0.68 and 0.31 to 0.54 s with it.
-  Nodes then named a part of each tiny version in every question. They no longer do, which has not been timed.
+  Nodes then named a part of each tiny version in every question. They no longer do. Three more pairs, on a noisy host, show no clear difference: 0.50 to 0.63 and 0.33 to 1.72 s before, and 0.44 to 1.06 and 0.33 to 0.52 s now.
   A small read could stand for the look as well, which would save two of the seven. That was not built.
 - **An archive 1.2 s away.** A look is already one round trip of the ten. It could run beside the log's entry, but the table would then record losses of versions that are not yet persisted. The other round trips keep two clusters out of one archive.
 
