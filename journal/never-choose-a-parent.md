@@ -128,6 +128,6 @@ What still does, as that tester showed, is a cut in the ancestry: a PID namespac
 **The folder is one more sign.** We had called that case beyond telling, but the colleague's plot goes to another folder. So the store keeps the last restore into each folder, by inode and birth time, until the run's next save. At first a restart ended that too, and a tester (a model) hid a restore with somebody else's.
 If that is not the restart point, it is a source of a save of that folder. Unlike the stamp above it never blesses a save, so a folder that was emptied or copied over can only be refused, with `--from` to go on.
 It needs no stored field, as a folder's entry is a job's with another origin. What is left is a cut ancestry together with a solver that reads one folder and writes another, which gives just the calls of that plot.
-The tester also passed it with a restore into a folder inside or above the saved one, and with `restore --archive`, which tells no cluster.
+The tester also passed it with a restore into a folder inside or above the saved one, so each side now names the folders around its own. A `restore --archive` tells no cluster, and still passes.
 
 **A note borrows the run.** The record keeps the job that had it as `lender`, unfenced, and whoever else takes the run fences both. That answers the objection above. A program that holds the run, or has a version open, is fenced as before.

@@ -21,11 +21,17 @@ Version open_identified(const Run& run, const std::string& identity) {
 }
 
 // The device's number is left out, as each host of a network file system has its own.
-std::uint64_t folder_number(const std::string& path) {
+std::vector<std::uint64_t> folder_numbers(std::string path, std::size_t most) {
+  std::vector<std::uint64_t> numbers;
   struct statx about{};
-  if (::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &about) != 0) return 0;
-  const auto born = static_cast<std::uint64_t>(about.stx_btime.tv_sec) << 32 | about.stx_btime.tv_nsec;
-  return born ^ (about.stx_ino * 0x9e3779b97f4a7c15);
+  for (; numbers.size() < most && ::statx(AT_FDCWD, path.c_str(), 0, STATX_INO | STATX_BTIME, &about) == 0;
+       path += "/..") {
+    const auto born = static_cast<std::uint64_t>(about.stx_btime.tv_sec) << 32 | about.stx_btime.tv_nsec;
+    const std::uint64_t number = born ^ (about.stx_ino * 0x9e3779b97f4a7c15);
+    if (!numbers.empty() && numbers.back() == number) break;  // The root is its own parent.
+    numbers.push_back(number);
+  }
+  return numbers;
 }
 
 }  // namespace cairn::files

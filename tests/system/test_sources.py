@@ -106,6 +106,16 @@ def test_a_restore_counts_for_the_next_save_of_its_folder(shared: Cluster, run: 
     assert [entry["parent"] for entry in shared.json("ls", run)] == [None, 1, 2, 3, 4, 5, 1, 7]
 
 
+@pytest.mark.parametrize(("restored", "saved"), [("state/sub", "state"), ("state", "state/sub")])
+def test_a_restore_counts_for_folders_in_and_around_its_own(shared: Cluster, run: str, tmp_path: Path,
+                                                            restored: str, saved: str) -> None:
+    write(tmp_path / "state", {"sub/x": b"x"})
+    save = f"cairn save {run} next {saved}"
+    old = HIDDEN[0].format(f"cairn restore {run} 1 {restored} --extra keep")
+    said = script(shared, tmp_path, f"cd {tmp_path}; {save}; {save}; {old}; {save}", REFUSED).err
+    assert "versions 1 and 2" in said
+
+
 def test_a_script_that_saves_leaves_its_caller_no_source(shared: Cluster, run: str, tmp_path: Path) -> None:
     folder = write(tmp_path / "state", {"x": b"x"})
     shared.run("save", run, "next", folder, "--job", "first")

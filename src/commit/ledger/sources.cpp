@@ -192,8 +192,12 @@ std::set<const Record*> taken_by_relatives(const Ledger& ledger, const Report& r
 
 std::set<const Record*> taken_into_folder(const Ledger& ledger, const Report& report) {
   std::set<const Record*> taken;
-  if (report.folder == 0) return taken;
-  for (const Reads& reads : reads_of(ledger.run(report.run), of_folder(report.folder))) {
+  if (report.folder.empty()) return taken;
+  std::set<std::string> around;
+  for (const std::uint64_t folder : report.folder) around.insert(of_folder(folder).origin);
+  const std::string saved = of_folder(report.folder.front()).origin;
+  for (const Reads& reads : ledger.run(report.run).reads | std::views::values) {
+    if (!around.contains(reads.origin) && !reads.above.contains(saved)) continue;
     for (const TxnId txn : reads.taken | std::views::keys) taken.insert(record_in(ledger, report.run, txn));
   }
   return taken;
@@ -218,8 +222,10 @@ void note_read(Ledger& ledger, const query::DidRead& read, const std::string& us
   if (read.meeting != 0 && !whole) return;
 
   const Ledger::Run& run = ledger.run(read.run);
-  if (read.folder != 0) {
-    Reads filled = of_folder(read.folder);
+  if (!read.folder.empty()) {
+    Reads filled = of_folder(read.folder.front());
+    for (const std::uint64_t outer : read.folder | std::views::drop(1))
+      filled.above[of_folder(outer).origin] = 0;
     filled.taken[read.txn] = ledger.last_order();
     replace(ledger, read.run, reads_of(run, filled), filled);
   }

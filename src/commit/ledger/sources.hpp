@@ -30,7 +30,8 @@ bool saved_by(const Record& record, const Report& report);
 Sources sources_of(const Ledger& ledger, const Report& report, VersionId lowest);
 /// What commands have restored since that Record::order, under an ancestor that the report names.
 std::set<const Record*> taken_by_relatives(const Ledger& ledger, const Report& report, std::uint64_t since);
-/// The last version that anybody has restored into the report's folder since the run's last save, if any.
+/// What anybody has last restored into the report's folder, or one in or around it, since the run's last
+/// save.
 std::set<const Record*> taken_into_folder(const Ledger& ledger, const Report& report);
 bool knows_job(const Ledger& ledger, const std::string& run, const std::string& origin);
 

@@ -55,8 +55,8 @@ void check_origin(std::string_view origin) {
   if (!origin.empty()) check_name("name of the batch job", origin, limits::job_token_bytes);
 }
 
-void check_ancestors(const std::set<std::string>& origins) {
-  if (origins.size() > most_ancestors)
+void check_ancestors(const std::set<std::string>& origins, const std::vector<std::uint64_t>& folder) {
+  if (std::max(origins.size(), folder.size()) > most_ancestors)
     fail(Errc::invalid, "a command names over {} ancestors", most_ancestors);
   std::ranges::for_each(origins, check_origin);
 }
@@ -79,7 +79,7 @@ void check_report(const Report& report) {
   check_run_name(report.run);
   check_job_token(report.job);
   check_origin(report.origin);
-  check_ancestors(report.ancestors);
+  check_ancestors(report.ancestors, report.folder);
   if (report.writing) check_writing(*report.writing);
 }
 

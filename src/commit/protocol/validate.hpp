@@ -11,7 +11,7 @@ void check_run_name(std::string_view run);
 void check_job_token(std::string_view job);
 void check_rank(std::uint32_t rank, std::uint32_t ranks);
 void check_origin(std::string_view origin);
-void check_ancestors(const std::set<std::string>& origins);
+void check_ancestors(const std::set<std::string>& origins, const std::vector<std::uint64_t>& folder);
 void check_key(std::string_view key);
 void check_array_name(std::string_view array);
 void check_report(const Report& report);
