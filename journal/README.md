@@ -9,6 +9,9 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [trade-offs](trade-offs.md): Two parity shards, home nodes and a drain after the commit were kept over rival prototypes.
 - [commit-steps](commit-steps.md): A commit lost round trips and syncs, and its stray 40 ms were a growing table of descriptors.
 - [early-index](early-index.md): The index is built while the last shards are on their way.
+- [commit-at-scale](commit-at-scale.md): Keys are gathered in rounds, late ranges are repeated, and what a thousand real nodes found.
+- [key-rounds-tested](key-rounds-tested.md): What a tester (a model) tried on those rounds.
+- [tiny-version](tiny-version.md): A tiny version's time is some fifty wake-ups in a row.
 - [placing-anew](placing-anew.md): When two nodes fail under a checkpoint, its segments are cut again for others.
 - [open-losses](open-losses.md): After a restart of all nodes, an open version is doubted until it commits.
 - [fresh-evidence](fresh-evidence.md): A commit goes by what its nodes have just answered.
@@ -47,6 +50,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [node-start](node-start.md): A folder names its cluster, and one rule judges a node's start.
 - [one-holder](one-holder.md): One cluster holds an archive, by a lease and a counter.
 - [one-holder-tested](one-holder-tested.md): Races of three clusters, and what `save` cannot see on NFS.
+- [holders-and-reads-tested](holders-and-reads-tested.md): What a tester (a model) tried on paused holders, restored folders and reads.
 - [old-disks](old-disks.md): A witness in memory and the archive's counter notice old disks, and a forgetful recovery voids all sources.
 - [remnants](remnants.md): An heir is kept if the frames that it borrows are left.
 - [upgrade](upgrade.md): Nodes read etcd's files themselves, and merge members that had diverged.
@@ -67,8 +71,19 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [detours](detours.md): A late shard goes to a spare, and a node takes only what it can soon store.
 - [detours-tested](detours-tested.md): What a tester (a model) tried on detours.
 - [dying-nodes](dying-nodes.md): The roofline of the repair that a commit waits for, and the two queues that it stood in.
+- [dying-nodes-tested](dying-nodes-tested.md): What a tester (a model) tried on dying nodes and a third parity shard.
+- [three-deaths](three-deaths.md): Why three of 250 nodes were too many, repair during the write, and detours in the simulator.
+- [three-deaths-tested](three-deaths-tested.md): Forty trials of deaths under a write found no loss, and one needless abort.
+- [idle-in-a-write](idle-in-a-write.md): A trace of real hosts: spares went to the wrong shards, and weak nodes' windows closed.
+- [shard-sizes](shard-sizes.md): What larger shards save, and what they cost.
+- [busy-tested](busy-tested.md): Sixty faults under commits, by a tester (a model).
 - [disk-path](disk-path.md): Shards go to recycled files by direct I/O, with masked headers in place of a log.
 - [node-ingest](node-ingest.md): A node went from taking in 4.1 GB/s to 9.7, which is half of the goal.
+- [cost-of-a-byte](cost-of-a-byte.md): The roofline of a node and a sender, a cheaper modelled codec, and why io_uring and zero-copy sends were not kept.
+- [cost-of-a-byte-tested](cost-of-a-byte-tested.md): The cheaper codec and digests against the old ones.
+- [several-links](several-links.md): How channels spread over a host's cards and leave a dead one, and why not by Multipath TCP.
+- [several-links-tested](several-links-tested.md): A rail with a wrong MTU hung a checkpoint.
+- [busy-solver](busy-solver.md): A solver with a rank on every core, and its nodes beside it.
 - [monitoring](monitoring.md): A version's record keeps its times, so that a slow checkpoint can be explained later.
 - [site-records](site-records.md): The archive's log carries rules, credentials, quotas and who did what.
 
@@ -84,6 +99,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [last-good-copy](last-good-copy.md): What a restart needs is read back before it is evicted.
 - [failed-reads](failed-reads.md): Any failed read of a pack holds its version in the buffer until the pack is sound.
 - [drain-phases](drain-phases.md): Each version's drain has one phase.
+- [evidence](evidence.md): One table of evidence, and reading back only what must go. It supersedes full-archive's options for a partial read.
 - [study-data-path](study-data-path.md): What limits the loop, a cell's read and one node, and what throw-away patches gained.
 - [drain-order](drain-order.md): A backlog drains its oldest version first. Its rule for the next version is superseded by full-archive.
 - [full-archive](full-archive.md): A drain that is behind goes first, versions follow without a gap, and readers get a share.
@@ -113,6 +129,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [effort](effort.md): The effort of compression follows measured rates.
 - [spool](spool.md): Compressed frames wait on the compute host's disk while the solver goes on.
 - [device-memory](device-memory.md): GPU memory is reached through a few large calls of one copy function.
+- [every-interface](every-interface.md): Each interface beside the C++ library, worst gap first.
+- [small-blocks](small-blocks.md): Small blocks share their frame from the put on.
 - [loops-of-gets](loops-of-gets.md): Loops of gets are read ahead, by two kinds of pattern.
 - [shares-of-small-blocks](shares-of-small-blocks.md): Nodes cut small blocks out of their frames, as smaller frames failed.
 - [cells-and-series](cells-and-series.md): A cell no longer fetches its whole frame, and many versions are read at once.
@@ -216,7 +234,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [baseline](baseline.md): The first working commit, against which later ones are timed.
 - [peers](peers.md): Peers get their best configurations, and the disk has no one speed.
 - [cost-of-the-fixes](cost-of-the-fixes.md): Release 0.4.0 stalled 7% longer than 0.3.0, and gave up some availability.
-- [goals](goals.md): Every goal of 0.5.0, met or missed.
+- [goals](goals.md): Every goal of 0.7.0, met or missed.
+- [goals-0.5](goals-0.5.md): The same for 0.5.0.
 - [release-figures](release-figures.md): Every run behind the figures of 0.5.0, beside earlier commits and other stores.
 - [benchmark-method](benchmark-method.md): How `cairn bench` makes its data and takes its times.
 - [figures-machines](figures-machines.md): Earlier runs on separate machines, with up to 8,000 ranks on 64 nodes.

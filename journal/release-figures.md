@@ -1,6 +1,6 @@
 # The figures of release 0.5.0
 
-[The manual](../docs/figures.md) has the medians and the commands, and [the goals](goals.md) have their verdicts. These are all runs. Each group of them had a fresh, otherwise idle
+[The manual](../docs/figures.md) has the medians and the commands, and [the goals](goals-0.5.md) have their verdicts. These are all runs. Each group of them had a fresh, otherwise idle
 virtual machine with 32 AMD EPYC cores, whose host has other tenants. Commas part runs. No run read a wrong byte.
 
 ## Against earlier commits

@@ -99,7 +99,7 @@ The drain had 40 MB/s. This set was slower than the first: **its floor took 17.3
 
 A cell during a checkpoint took 11 ms, and 235 for the slowest 1%. No byte was wrong, no node was called down, and there was no failover.
 
-**Later stalls are 0.5 to 0.65 of the floor, and 1.7 to 2.0 times the CPU limit.** They changed in kind: the hosts now compute. The drain was behind, so `auto` chose the hard codec, and sent 550 MB a host in place of 810.
+**Later stalls are 0.5 to 0.65 of the floor, and 1.7 to 2.0 times the CPU limit.** They changed in kind: the hosts now compute. `auto` chose the hard codec, for the drain as we thought, but [more likely for the links](idle-in-a-write.md), and sent 550 MB a host in place of 810.
 That codec raises the CPU limit too, and also made 2.3 million index entries in place of 0.5. The run cannot say how much of the gain is the codec's.
 
 | Last in | Host | Why |
@@ -113,7 +113,7 @@ That codec raises the CPU limit too, and also made 2.3 million index entries in 
 
 - One stalled for 17.0 s at first. In its second version a weak host lost the benchmark's own connection, which ended the job. That version was then 16 s old, and its index had failed three times on one silent node.
 - In the other, the nodes of three hosts were killed 22 to 24 s into a first version, the coordinator among them. A new one served within half a second. But repair found too few shards, and the ranks had no verdict when the job's 140 s were over.
-  A rehearsal on 16 hosts hung likewise. [The rule that aborts such a version](dying-nodes.md) came after this build, and has not run on real machines. Nor do we know why three nodes of 250 were too many: shards that had been left out are the suspect.
+  A rehearsal on 16 hosts hung likewise. [The rule that aborts such a version](dying-nodes.md) came after this build, and has not run on real machines. We suspected shards that had been left out, but [all three nodes lay in one group](three-deaths.md), as 5% of triples do.
 
 ## After the second changes
 
@@ -122,6 +122,47 @@ That codec raises the CPU limit too, and also made 2.3 million index entries in 
 1. Do the gains that 32 hosts showed hold when each rank has eight times the nodes, above all in a first version? 0c190bc runs on the same machines.
 2. How long is the commit of 32,000 real ranks, and of 100,000 simulated ones on four nodes a host?
 3. Does every job end, also when the coordinator and two nodes drawn by lot die at the peak?
+
+The build was 1c8824e, under `cairn job`, which served 3.2 s after its first launch. This third set of hosts was the worst: in most versions, some host lost 60 to 69% of its CPU time.
+**Its floor took 16.5 s to write and 13.3 to read,** in one run. The rows are in the order in which they ran.
+
+| Seconds | First stall | Later ones | Restart | |
+|---|---|---|---|---|
+| Default effort | 27.5 | 10.9, 30.3, 11.5 | | Our limit of 130 s ended it after its last commit, so it left no timelines |
+| `--effort best`, on that buffer | 18.0 | 10.7, 8.8 | 12.6 | |
+| Default effort; three nodes are killed in version 2 | 19.9 | **14.3,** 12.2 | 16.2 | It ended, and read all back rightly with those three dead |
+| 0c190bc, on a new buffer | 40.6 | | | It lost the benchmark's own connection in its second version |
+| Default effort, on a new buffer | 25.4 | 21.1, 17.6, 8.4 | 14.5 | The tables below |
+
+| Seconds: half of the hosts; 90%; the last | Stall | CPU limit | Its ranks have finished | The last host's cores: busy; stolen | From then to the last verdict |
+|---|---|---|---|---|---|
+| The first version | 25.4 | 6.6 | 11.1; 11.6; 24.3 | 27%; 66% | 1.02 |
+| The second | 21.1 | 6.3 | 5.5; 6.1; 20.2 | 27%; 66% | 0.88 |
+| The third | 17.6 | 4.8 | 5.1; 5.9; 17.3 | 25%; 69% | 0.30 |
+| The fourth | 8.4 | 4.1 | 4.8; 5.3; 8.0 | 39%; 56% | 0.43 |
+| The restart, whose meeting took 2.4 | 14.5 | 5.7 | 9.5; 10.8; 14.5 | 26%; 64% | |
+| With `best`, the first version | 18.0 | 5.9 | 5.3; 6.0; 17.4 | 31%; 62% | 0.54 |
+
+| The cores, until 90% of the hosts had finished | Ranks | Node | Tunnel | Stolen | Idle: for the disk | For the coordinator | For nodes | Finished |
+|---|---|---|---|---|---|---|---|---|
+| The first version | 21% | 6% | 11% | 16% | 1% | 0% | 40% | 4% |
+| The third | 38% | 7% | 10% | 15% | 1% | 2% | 18% | 10% |
+| The restart | 29% | 8% | 8% | 14% | 0% | 15% | 17% | 10% |
+| With `best`, the first version | 49% | 7% | 11% | 14% | 0% | 2% | 7% | 9% |
+
+A cell during a checkpoint took 11 ms, and 384 for the slowest 1%. No byte was wrong.
+
+**The stall did not improve, though the bulk did.** Nine tenths of the hosts now finish a later version in 5.3 to 6.1 s, where the second set took 6.1 to 7.1. The other 2.7 to 14 s are one to three hosts.
+Their nodes took 3 to 12% of the mean bytes, so detours have done what they can. Their cores had 5 to 7% of idle time, and went to their own 128 ranks: they needed about the mean CPU time, and got a third of the rate.
+The one version of the old build says little, as the weakest host differs from minute to minute.
+
+- The default's later stalls are 0.5 to 1.8 of the floor, with a median of 0.9, and 2.1 to 3.6 times the CPU limit where we have it. The floor's own figure is one draw of the same tail.
+- The coordinator's part of a commit was 23 to 450 ms, with a median of 70. The rest is the way from and to weak hosts.
+- The three deaths cost 1.17 of the next stall, which is well within that tail's noise. The lot fell on no three of one group.
+- In the 30 s stall, and in four others, a weak host was silent for long enough to be called down.
+- A first version uses the fast codec, whose bytes leave the cores 40% idle behind the tunnel. Nine tenths of the hosts took 7.5 and 11.6 s with it, and 6.0 with `best`, so `auto` seems to choose wrongly here.
+
+With four nodes on each host, 1,000 served after 16 s. The commit of 100,000 simulated ranks took 382, 520 and 1,203 ms with one late home, and 748 to 1,195 if all finished together. Our time limit cut off the case of late shards.
 
 ## On one idle machine
 
@@ -143,9 +184,9 @@ That is 1.23 and 1.85 of 0.6.0's healthy stall. The three stalls over 9 s had no
 
 | Gap | Measured | Next |
 |---|---|---|
-| A first version, and perhaps any with the fast codec | Cores idle 51%, and the median host ends at twice the median node's time | Trace what those ranks wait for. A node's limit needs traffic to learn from |
-| A weak host's own ranks | The last 2 to 3.5 s of a later stall | Let a host that is behind compress less, and give its node nothing |
-| The commit | 0.7 to 1.5 s, where the goal is 0.15 | The index has five times the entries with the hard codec, and one silent node fails a build |
-| A weak node in a repair | 634 shares failed as one node did not say what it holds | Go on without its answer |
-| A restart's meeting | 2.1 s of 11.8, with idle cores | Not traced |
-| The work itself | Ranks use 54% of the cores | The codec, and [the cost of a byte](study-data-path.md) |
+| A weak host's own ranks | A third to two thirds of a stall on 250 hosts, with its cores full | Only less work there helps. Such a host still took the mean CPU time, so it did not compress less. It could also leave parity to the nodes |
+| A first version | 90% of the hosts end after 7.5 to 11.6 s, and after 6.0 with `best` | `auto` must see slow links behind crowded ranks. That pulls against the row above |
+| A restart | 2.4 to 2.6 times its CPU limit. The meeting takes 2.4 s, and each host makes 900 connections | [Traced on one host only](commit-at-scale.md) |
+| The commit | 0.3 to 1.0 s for real ranks, and 0.4 to 1.2 for 100,000 simulated ones | [Its phases](commit-at-scale.md) |
+| A cell's p99 | 384 ms, and 235 before | [Wider windows](idle-in-a-write.md) traded it for the stall |
+| The work itself | Ranks use 38 to 49% of the cores | [The cost of a byte](cost-of-a-byte.md) |
