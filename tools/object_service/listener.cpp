@@ -17,6 +17,7 @@ namespace cairn::object_service {
 namespace {
 
 constexpr std::size_t most_connections = 16384;  // A thousand nodes keep 6,000.
+constexpr std::size_t most_strangers = 1024;
 constexpr int acceptors = 8;
 
 /// Waits until one is free.
@@ -78,9 +79,9 @@ void serve_for_ever(Service& service, const std::string& address, const TlsConte
 
   const Descriptor listener = listen_on(address);
   Budget places(most_connections);
-  net::Seats seats(2 * most_connections);  // So strangers get a quarter of the places.
+  net::Seats seats(8 * most_strangers);  // Strangers get an eighth of its seats.
   // Those that have lost their seats may be slow to end, and must not take the other places meanwhile.
-  Budget unproven_places(most_connections / 2);
+  Budget unproven_places(2 * most_strangers);
   const auto serve = [&](Descriptor socket, const Budget::Share& /*place*/, Budget::Share unproven) {
     const auto seat = seats.enter([number = socket.get()] { ::shutdown(number, SHUT_RDWR); });
     Connection connection(Socket(std::move(socket), tls));
