@@ -89,7 +89,7 @@ In a trial, one node of 12 dropped the packets of five others, and another was w
 | Bug | Cause | Rule |
 |---|---|---|
 | Four ranks filled 20 nodes unevenly | They wrote the whole buffer before its fill was reported | Ranks that are fewer than the groups even out their own bytes. Beyond 64 nodes that would cost too many connections, and the reports keep up |
-| Two pauses aborted a version with three parity shards | The second node that was away narrowed 7+3 to 6+3, and the first one's shards took detours. So ten nodes filled 26% too fast | Nodes that are away count as spares, and in a tight buffer one of them keeps its slot |
+| Two pauses aborted a version with three parity shards | The second node that was away narrowed 7+3 to 6+3, and the first one's shards took detours. So ten nodes filled 26% too fast | Nodes that are away count as spares, and in a tight buffer one of them keeps its slot. That was not enough if both were down from the start: by our count the ten then needed 1.044 of their room, and may take 1.042. It failed 2 of 4 runs. So with a wider margin and two nodes down, the buffer counts as tight at half the fill |
 
 Each bug's script then passed four times of four.
 

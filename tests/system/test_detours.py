@@ -93,7 +93,9 @@ def test_a_version_fits_though_a_node_pauses(start: Start) -> None:
     assert digests(cluster, "r", 1) == parts
 
 
-def test_a_version_with_three_parity_shards_fits_though_two_nodes_pause(start: Start) -> None:
+@pytest.mark.parametrize("called_down", [False, True])
+def test_a_version_with_three_parity_shards_fits_though_two_nodes_pause(start: Start,
+                                                                        called_down: bool) -> None:
     """Stripes that went around both would fill the other ten."""
     cluster = start("--nodes", 12, "--capacity", "576MiB", "--parity", 3)
     cluster.wait_healthy()
@@ -101,6 +103,8 @@ def test_a_version_with_three_parity_shards_fits_though_two_nodes_pause(start: S
     with drain_held(cluster), job_of(cluster, "r", 1) as job:
         parts = begin_and_put(job, 1, 100)
         with cluster.paused(*without_seats(cluster, 12)[:2]):
+            if called_down:
+                cluster.wait_status("two down", lambda now: sum(n["serving"] for n in now["nodes"]) == 10)
             parts.update(*succeed(job.step("put", version=1, sizes={str(n): tenth for n in range(9)})))
         parts.update(*succeed(job.step("put", version=1, sizes={"last": tenth})))
         succeed(commit(job, 1))

@@ -68,14 +68,18 @@ void Thrift::weigh(const Demand& demand, std::uint64_t shape, ClusterMap& map) {
   if (reshaped) measure(map);
   if (std::exchange(weighed_fill_, fill) == fill && !reshaped) return;
 
-  const bool tight = fill * std::max(detours_waste, highest_cost_ / 2) > slack;
+  // Only one absent node keeps its slot. With a wider margin, the stripes go on around a second one even in a
+  // tight buffer, so that waste leaves half as much for the time before.
+  const bool waste_goes_on = map.protection().margin() > 1 && map.down_nodes().size() > Protection::left_out;
+  const double pressure = waste_goes_on ? std::min(2 * fill, 1.0) : fill;
+  const bool tight = pressure * std::max(detours_waste, highest_cost_ / 2) > slack;
   bool changed = std::exchange(map.tight, tight) != tight;
   // Those that are gone around add up, so they are needed one at a time. Any other may be next.
   double lost = 0;
   for (const bool absent : {true, false}) {
     for (NodeId id = 0; id < map.nodes.size(); ++id) {
       if ((map.slow(id) || !map.up(id)) != absent) continue;
-      const bool needed = fill * (lost + costs_[id]) > allowed_waste_;
+      const bool needed = pressure * (lost + costs_[id]) > allowed_waste_;
       if (absent && !needed) lost += costs_[id];
       changed |= std::exchange(map.nodes[id].needed, needed) != needed;
     }
