@@ -121,3 +121,8 @@ A tester (a model) who had not written them read them, and ran the following.
 | 28 jobs of three Python ranks that exit, close, fork or meet again during the warm-up, or whose nodes die, restart or pause | No crash, no socket left open, and all bytes right |
 
 The tests that changed with them are as strict as before. The rule for effort was only read, and nothing ran under a sanitizer or on separate hosts.
+
+## A probe that locked in step
+
+With the largest cluster's timers, one seed in 500 failed with "the buffer does not fill", on 0c190bc too. The scenario's probes gave up after 4 s, just as the last one's claim lapsed, and so each left a claim for the next.
+Their wait now grows with those timers, as the claim's does. The stage's own limit is unchanged.

@@ -79,7 +79,11 @@ void Job::tick() {
   const bool rank_died = std::any_of(ranks_.begin(), ranks_.begin() + size_,
                                      [](const auto& rank) { return !rank->process.alive; });
   if (restarted_ < size_) {
-    if (rank_died || world_.now() - began_ > world_.plan.patience + 2s) kill(true);
+    // A probe waits for the last job's claim, which lasts longer among many nodes. If it gave up just as it
+    // got the run, its own claim would do the same to the next.
+    const Millis wait = world_.plan.patience + 2s;
+    if (rank_died || world_.now() - began_ > (script_.probe ? silence_among(world_.plan.nodes, wait) : wait))
+      kill(true);
     return;
   }
   for (const Attempt* attempt : std::exchange(open_, {})) {
