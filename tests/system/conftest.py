@@ -1,5 +1,6 @@
 """Fixtures that give a test clusters of its own. Programs come from $CAIRN_BUILD/bin."""
 
+import contextlib
 import os
 import re
 import shlex
@@ -7,7 +8,8 @@ import shutil
 import signal
 import socket
 import sys
-from collections.abc import Callable, Iterator
+import tempfile
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +18,8 @@ import pytest
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tools"))
 
 os.environ["CAIRN_RANKS"] = "1"  # The lone commands of these tests have whole versions.
+state_home = tempfile.TemporaryDirectory(prefix="cairn-state-")
+os.environ["XDG_STATE_HOME"] = state_home.name
 
 pytest.register_assert_rewrite("purges", "support")
 
@@ -33,7 +37,16 @@ def pytest_addoption(pluginmanager: pytest.PytestPluginManager) -> None:
     pluginmanager.register(exec_support)
 
 
+def scan_in_use(folder: Path) -> contextlib.AbstractContextManager[Iterable[os.DirEntry[str]]]:
+    """Up to Python 3.11, `Path.glob` fails if a node removes a folder that it has just listed."""
+    try:
+        return os.scandir(folder)
+    except FileNotFoundError:
+        return contextlib.nullcontext(())
+
+
 def pytest_configure(config: pytest.Config) -> None:
+    setattr(Path, "_scandir", scan_in_use)
     config.addinivalue_line("markers", "usual_waits: the nodes' recoveries wait as long as a user's do")
     # Programs would inherit a signal that `nohup` or a shell's `&` has ignored, but inherit no handler.
     for number in signal.SIGHUP, signal.SIGINT, signal.SIGQUIT:

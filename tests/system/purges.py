@@ -5,7 +5,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from faults.cluster import Cluster
+from faults.cluster import Cluster, remove_in_use
 from support import MiB, Start, block, content, put
 
 NODES = (0, 1, 2, 3)
@@ -62,7 +62,7 @@ def push_out(cluster: Cluster) -> None:
 def block_uploads(cluster: Cluster, of: list[Path] | None = None) -> Path:
     """Deletes the one version's packs, and puts a file in their folder's place, so that they stay away."""
     folder, = {pack.parent for pack in of or packs(cluster)}
-    shutil.rmtree(folder)
+    remove_in_use(folder)
     folder.touch()
     return folder
 

@@ -199,6 +199,10 @@ def file_sizes(files: Iterable[Path]) -> dict[Path, int]:
     return {file: about.st_size for file, about in file_stats(files).items()}
 
 
+def shard_bytes(cluster: Cluster, node: int) -> int:
+    return sum(file_sizes(shard_files(cluster, node)).values())
+
+
 def largest(files: Iterable[Path]) -> Path:
     return max(file_sizes(files).items(), key=lambda item: item[1])[0]
 

@@ -2,11 +2,10 @@
 
 import json
 import os
-import shutil
 from typing import Any
 
 import pytest
-from faults.cluster import Cluster, wait_for
+from faults.cluster import Cluster, remove_in_use, wait_for
 from purges import NODES, check_alone, cluster, delete, either, packs, push_out, put_base, put_persisted
 from support import (FULL, REFUSED, UNAVAILABLE, MiB, Start, block, check, commit, content, file_sizes, info,
                      job_of, put, shard_files, succeed, wait_state)
@@ -163,7 +162,7 @@ def test_a_version_with_a_loss_is_looked_at_for_more(cluster: Cluster) -> None:
     own = [pack for pack in packs(cluster) if pack not in lent]
     cluster.run("evict", "r", 1)
     cluster.run("stage", "r", 2)
-    shutil.rmtree(lent[0].parent)
+    remove_in_use(lent[0].parent)
     lent[0].parent.touch()  # So that the loss lasts.
     cluster.run("persist", "r", 2, "--timeout", "200ms", code=UNAVAILABLE)
     wait_state(cluster, "r", 2, "committed")

@@ -5,7 +5,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, wait_for
+from faults.cluster import BIN, Cluster, remove_in_use, wait_for
 from support import (FULL, REFUSED, UNAVAILABLE, KiB, Start, copy_in_use, drain_held, info, job_of, put,
                      start_put, succeed)
 
@@ -71,7 +71,7 @@ def test_nothing_is_confirmed_that_a_backups_log_lacks(cluster: Cluster, archive
     cluster.run("persist", "r", 2)
     with cluster.paused(*NODES):
         for folder in "log", "incarnations":
-            shutil.rmtree(archive / folder)
+            remove_in_use(archive / folder)
             (tmp_path / "backup" / folder).rename(archive / folder)
     cluster.run("persist", "r", 2, "--timeout", "10s", code=UNAVAILABLE)
     cluster.wait_status("the older copy", lambda now: "--older-archive" in str(now["problems"]))

@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import pytest
-from faults.cluster import BIN, Cluster, wait_for
+from faults.cluster import BIN, Cluster, remove_in_use, wait_for
 from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
                      check, commit, digests, drain_held, job_of, keep_unpersisted, members, put,
                      shard_files, succeed, wait_state, whole_status)
@@ -265,7 +265,7 @@ def test_a_lost_disk_costs_only_its_shards(start: Start) -> None:
         put(cluster, "r", 1, LARGE)
         assert len({file.parent for file in shard_files(cluster, 0)}) == 3
         with checkpoints(cluster):
-            shutil.rmtree(cluster.node_dir(0) / "a")
+            remove_in_use(cluster.node_dir(0) / "a")
             cluster.wait_status("the loss", lambda status: status["nodes"][0]["lost_disks"])
             cluster.run("wait")
         cluster.run("verify", "r", 1)

@@ -3,7 +3,6 @@
 import contextlib
 import re
 import select
-import shutil
 import socket
 import threading
 import time
@@ -13,7 +12,7 @@ from pathlib import Path
 from urllib.parse import unquote_to_bytes
 
 import pytest
-from faults.cluster import Cluster
+from faults.cluster import Cluster, remove_in_use
 from support import FULL, MiB, Start, block, check, content, drain_held, put, put_cold, start_put, start_rank
 
 NODES = (0, 1, 2, 3)
@@ -114,7 +113,7 @@ def test_one_nodes_dead_link_is_no_outage(cluster: Cluster, relay: Relay) -> Non
     relay.flowing.clear()
     purged = range(1, 5)
     for version in purged:
-        shutil.rmtree(folders[version])
+        remove_in_use(folders[version])
     cluster.run("put", "other", 1, large)
     relay.flowing.set()
     for version in purged:
@@ -132,7 +131,7 @@ def test_one_versions_errors_are_no_outage(cluster: Cluster, relay: Relay) -> No
     relay.latency = 0.5
     purged = range(5, 9)
     for version in purged:
-        shutil.rmtree(folders[version])
+        remove_in_use(folders[version])
     cluster.run("put", "other", 1, large)
     relay.latency = 0
     for version in purged:
@@ -143,7 +142,7 @@ def test_a_version_that_nobody_can_look_for_is_evicted_last(cluster: Cluster, re
     relay.serve(*NODES)
     folder = save(cluster, 1)
     relay.denied = folder.name.encode()
-    shutil.rmtree(folder)
+    remove_in_use(folder)
     for version in range(2, 15):
         save(cluster, version)
     relay.denied = b""
@@ -156,7 +155,7 @@ def test_a_version_that_nobody_can_look_for_stays_though_it_is_the_only_room(clu
     put_cold(cluster, "cold", 1, 30 * MiB)
     folder = save(cluster, 1, 48 * MiB)
     relay.denied = folder.name.encode()
-    shutil.rmtree(folder)
+    remove_in_use(folder)
     put(cluster, "r", 2, 48 * MiB, "--when-full", "refuse", code=FULL)
     writer = start_put(cluster, "r", 2, 48 * MiB)
     cluster.wait_status("the refusal to be named", lambda now: any(

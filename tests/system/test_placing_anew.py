@@ -7,7 +7,7 @@ import pytest
 from faults.client import Job
 from faults.cluster import Cluster, wait_for
 from support import (MiB, Start, begin_and_put, check, commit, digests, drain_held, in_own_network, info,
-                     job_of, members, put, shard_files, succeed, wait_state)
+                     job_of, members, put, shard_bytes, shard_files, succeed, wait_state)
 
 
 def others(cluster: Cluster, nodes: int) -> list[int]:
@@ -32,8 +32,7 @@ def test_a_version_commits_though_two_nodes_die_under_it(start: Start, nodes: in
                 first.update(part)
             succeed(commit(job, 1) + job.step("wait", version=2))
             # With no spare, the fullest node has two shards of some segments.
-            fullest = max(set(range(nodes)) - set(dead),
-                          key=lambda node: sum(file.stat().st_size for file in shard_files(cluster, node)))
+            fullest = max(set(range(nodes)) - set(dead), key=lambda node: shard_bytes(cluster, node))
             cluster.wipe(fullest)
             assert (digests(cluster, "r", 1), digests(cluster, "r", 2)) == (first, settled)
         cluster.up()

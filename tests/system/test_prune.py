@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (INVALID, NOT_FOUND, MiB, Start, block, check, content, drain_held, evict_wholly, fail,
-                     info, job_of, put, put_cold, shard_files, succeed)
+                     info, job_of, put, put_cold, shard_bytes, shard_files, succeed)
 
 
 def archived_packs(cluster: Cluster) -> dict[Path, bytes]:
@@ -185,7 +185,7 @@ def test_a_handle_on_a_pruned_version_gets_not_found_though_a_node_is_dead(start
         cluster.run("persist", "r", 1)
         old = set(archived_packs(cluster))
         # It has a copy of both the data and the index.
-        holder = max(range(4), key=lambda n: sum(file.stat().st_size for file in shard_files(cluster, n)))
+        holder = max(range(4), key=lambda n: shard_bytes(cluster, n))
         succeed(reader.step("open", version=1))
         put(cluster, "r", 2, 100)
         cluster.run("persist", "r", 2)

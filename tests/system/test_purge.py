@@ -1,5 +1,6 @@
 """A purge by age, or an accident, deletes files of the archive."""
 
+import contextlib
 import subprocess
 from pathlib import Path
 
@@ -32,9 +33,9 @@ def ages(archive: Path) -> Ages:
 def purge(old: Ages) -> None:
     """Deletes the files that have not been written since, and the folders that this leaves empty."""
     for file, written in old.items():
-        if file.exists() and file.stat().st_mtime_ns == written:
-            file.unlink()
-            if not any(file.parent.iterdir()):
+        if (about := file_stats([file]).get(file)) and about.st_mtime_ns == written:
+            file.unlink(missing_ok=True)
+            with contextlib.suppress(OSError):  # It is not empty.
                 file.parent.rmdir()
 
 

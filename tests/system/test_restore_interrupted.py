@@ -1,12 +1,11 @@
 """A restore that is killed, held up or overtaken never exits 0 wrongly, and undoes nobody's work."""
 
 import os
-import shutil
 import signal
 from pathlib import Path
 
 import pytest
-from faults.cluster import Cluster, Command, is_stopped, wait_for
+from faults.cluster import Cluster, Command, is_stopped, remove_in_use, wait_for
 from support import INVALID, REFUSED, UNAVAILABLE, MiB
 from test_changing_files import preloading
 from trees import cairn, describe, markers, restorer, restorers, spawn, write
@@ -248,7 +247,7 @@ def test_a_restore_whose_folder_has_gone_does_not_succeed(shared: Cluster, run: 
     held, waiting = one_stopped(shared, 1, FILLED, run, 1, target)
     await_share(target, 0)
     if event == "a deletion":
-        shutil.rmtree(markers(target)[0])
+        remove_in_use(markers(target)[0])
     else:
         cairn(shared, "restore", run, 2, target)
     assert waiting.finish(None).code != 0 and resume(held).code != 0

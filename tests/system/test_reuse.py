@@ -1,5 +1,7 @@
 """Versions that refer to unchanged blocks, through prunes, repairs and recoveries."""
 
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -7,8 +9,8 @@ import pytest
 
 from faults.client import Job
 from faults.cluster import Cluster, wait_for
-from support import (KiB, MiB, Start, commit, digests, drain_held, file_sizes, job_of, members, shard_files,
-                     succeed)
+from support import (KiB, MiB, Start, commit, digests, drain_held, file_sizes, job_of, members, shard_bytes,
+                     shard_files, succeed)
 from test_lost_base import replace_three_disks_in_turn
 
 
@@ -84,15 +86,34 @@ def test_what_is_referred_to_is_repaired_before_it_has_drained(cluster: Cluster)
     cluster.run("verify", "r", 3)
 
 
+@contextlib.contextmanager
+def job_that_needs(cluster: Cluster, nodes: list[int]) -> Iterator[Job]:
+    """Its version 1 cannot be read without those of the eight. Each stripe leaves out a node by chance."""
+    def held_by_others() -> int:
+        cluster.wait_status("every shard", lambda now: now["coordinator"] is not None
+                            and now["versions_awaiting_repair"] == 0)
+        return sum(shard_bytes(cluster, node) for node in range(8) if node not in nodes)
+
+    for number in range(30):
+        with job_of(cluster, f"r{number}", 2) as job:
+            before = held_by_others()
+            save(job, 1)
+            if held_by_others() - before < 2 * MiB:
+                yield job
+                return
+    raise AssertionError("the other nodes held enough of every version")
+
+
 @pytest.mark.parametrize("come_back", [False, True])
 def test_a_job_goes_on_saving_while_its_last_version_cannot_be_read(start: Start, come_back: bool) -> None:
     cluster = start("--nodes", 8)
-    with drain_held(cluster), job_of(cluster, "r", 2) as job:
-        save(job, 1)
-        cluster.wipe(*sorted(set(range(8)) - set(members(cluster)))[:3])
+    lost = sorted(set(range(8)) - set(members(cluster)))[:3]
+    with drain_held(cluster), job_that_needs(cluster, lost) as job:
+        cluster.wipe(*lost)
         if come_back:
             cluster.up()
         cluster.wait_status("the losses", lambda now: any(
-            version["spare_nodes"] == 0 or version["trouble"] for version in now["reduced_protection"]))
+            version["run"] == job.run and (version["spare_nodes"] == 0 or version["trouble"])
+            for version in now["reduced_protection"]))
         sent, reused = save(job, 2)
-        assert reused == 0 and digests(cluster, "r", 2) == sent
+        assert reused == 0 and digests(cluster, job.run, 2) == sent

@@ -3,7 +3,7 @@
 from faults.cluster import Cluster, wait_for
 from support import (ABORTED, FULL, LARGE, NOT_FOUND, TWO_VERSIONS, UNAVAILABLE, KiB, MiB, Start,
                      archive_bytes_read, begin_and_put, block, check, commit, content, digests, fail,
-                     file_sizes, fill, info, job_of, members, put, put_cold, shard_files, start_put,
+                     file_sizes, fill, info, job_of, members, put, put_cold, shard_bytes, start_put,
                      start_rank, succeed, used_bytes, wait_state)
 
 
@@ -35,8 +35,7 @@ def test_three_of_many_nodes_take_a_version_out_of_the_buffer(start: Start) -> N
     for writer in [start_rank(cluster, "r", 1, rank, 2, size=size) for rank, size in enumerate(sizes)]:
         writer.finish()
     cluster.wait_healthy()
-    held = {node: sum(file.stat().st_size for file in shard_files(cluster, node))
-            for node in set(range(nodes)) - set(members(cluster))}
+    held = {node: shard_bytes(cluster, node) for node in set(range(nodes)) - set(members(cluster))}
     trio = sorted((node for node in held if held[node] > sizes[0] / 16), key=lambda node: held[node])[:3]
     assert held[trio[-1]] < sizes[1]
     put(cluster, "r", 2, 100, "--base", 1)

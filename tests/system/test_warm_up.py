@@ -1,5 +1,6 @@
 """Ranks that have met for a restart connect to their nodes while the program computes."""
 
+import contextlib
 import json
 from pathlib import Path
 
@@ -9,7 +10,10 @@ from test_bench import workers
 
 def ports_reached(process: int) -> list[int]:
     """Of its established TCP connections."""
-    held = {str(link.readlink()) for link in Path(f"/proc/{process}/fd").iterdir() if link.exists()}
+    held = set()
+    for link in Path(f"/proc/{process}/fd").iterdir():
+        with contextlib.suppress(FileNotFoundError):
+            held.add(str(link.readlink()))
     rows = (line.split() for line in Path(f"/proc/{process}/net/tcp").read_text().splitlines()[1:])
     return [int(row[2][-4:], 16) for row in rows if row[3] == "01" and f"socket:[{row[9]}]" in held]
 

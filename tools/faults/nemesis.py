@@ -3,14 +3,13 @@
 import contextlib
 import random
 import re
-import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 from typing import Any
 
-from .cluster import wait_for
+from .cluster import remove_in_use, wait_for
 from .history import Recorder
 from .hosts import CUTS, SICKNESSES, HostedCluster
 from .outages import OUTAGES, Outage
@@ -207,7 +206,7 @@ class Nemesis:
                 time.sleep(seconds)
         elif kind == "lose-disk":
             disk = self.cluster.disks(node)[0]
-            shutil.rmtree(disk.rename(self.cluster.dir / "lost-disk"))
+            remove_in_use(disk.rename(self.cluster.dir / "lost-disk"))
             self.cluster.wait_status("the loss of a disk", lambda status: any(
                 each["lost_disks"] for each in status["nodes"] if each["node"] == node))
             # What does not fit on its other disk has nowhere to go until the node has its room back.
