@@ -311,6 +311,7 @@ def tally(calls: list[Call]) -> dict[str, int]:
     """How much evidence the history holds."""
     facts = Facts(calls, 0)
     done = Counter(call.op for call in calls if call.ok)
+    evidence = sum((Counter(call.args) for call in facts.of("evidence")), Counter[str]())
     return {"faults": done["fault"], "acknowledged": len(facts.acknowledged), "aborted": len(facts.aborted),
             "restarts": done["restart"], "reads": done["read"] + done["cell"], "newest": done["newest"],
             "evictions": done["evict"], "on_a_base": len(facts.bases.keys() & facts.acknowledged.keys()),
@@ -323,12 +324,16 @@ def tally(calls: list[Call]) -> dict[str, int]:
             "reused": sum(call.ok and call.result.get("reused_bytes", 0) > 0 for call in facts.of("wait")),
             "died_with_full_spool": done["full_spool"],
             "stores_compared": catalog_rules.stores_compared(facts),
-            "waits_for_room": sum(call.ok and call.result["room_wait_s"] > 0 for call in facts.of("wait"))}
+            "waits_for_room": sum(call.ok and call.result["room_wait_s"] > 0 for call in facts.of("wait")),
+            **evidence}
 
 
 def report(calls: list[Call], skew_s: float = 0, outages: bool = False) -> bool:
-    """Prints the verdict. A history in which nothing was saved and read proves nothing, so it fails."""
-    violations, counts = check(calls, skew_s, outages), tally(calls)
+    return print_violations(calls, check(calls, skew_s, outages), tally(calls))
+
+
+def print_violations(calls: list[Call], violations: list[Violation], counts: dict[str, int]) -> bool:
+    """Returns the verdict. A history in which nothing was saved and read proves nothing, so it fails."""
     faults = [call for call in calls if call.op == "fault"]
     broken = Counter(violation.rule for violation in violations)
     for violation in (next(each for each in violations if each.rule == rule) for rule in broken):

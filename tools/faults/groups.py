@@ -1,5 +1,6 @@
 """Draws nodes to kill by how many of them share a placement group."""
 
+import functools
 import random
 
 from .cluster import Cluster
@@ -13,10 +14,15 @@ def mix(value: int) -> int:
     return value ^ value >> 32
 
 
-def most_in_a_group(nodes: int, victims: list[int]) -> int:
+@functools.cache
+def first_group(nodes: int, number: int) -> list[int]:
     """In a new cluster without racks, as `first_groups` in src/commit/ledger/groups.cpp lays it out."""
-    offsets = sorted(range(nodes), key=mix)[:SLOTS]
-    return max(len({(first + offset) % nodes for offset in offsets} & set(victims)) for first in range(nodes))
+    offsets = sorted(range(nodes), key=mix)[:SLOTS] if nodes > SLOTS else range(nodes)
+    return [(number + offset) % nodes for offset in offsets]
+
+
+def most_in_a_group(nodes: int, victims: list[int]) -> int:
+    return max(len(set(first_group(nodes, number)) & set(victims)) for number in range(nodes))
 
 
 def draw_victims(cluster: Cluster, dice: random.Random, count: int, coordinator: bool,

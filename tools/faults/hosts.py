@@ -104,14 +104,17 @@ class HostedCluster(Cluster):
         configure([*self.on_host(node), "ip", "-batch", "-"],
                   f"link set lo up\nlink set eth0 up\naddress add {address_of(node)}/24 dev eth0\n")
 
-    def create(self, node_capacity: int, replace_after_s: int, in_racks: bool, *flags: object) -> None:
-        """If `in_racks`, each two nodes share a rack, and each has two disks. `cairn init` gets the flags."""
+    def start_archive(self) -> None:
         self.bucket.mkdir(parents=True)
         (self.dir / "logs").mkdir()
         self.start_process("archive", [BIN / "cairn-object-service", "--folder", self.dir / "archive",
                                        "--listen", f"{HUB}:{ARCHIVE_PORT}"])
         with socket.socket() as probe:
             wait_for("the object service", lambda: probe.connect_ex((HUB, ARCHIVE_PORT)) == 0)
+
+    def create(self, node_capacity: int, replace_after_s: int, in_racks: bool, *flags: object) -> None:
+        """If `in_racks`, each two nodes share a rack, and each has two disks. `cairn init` gets the flags."""
+        self.start_archive()
         self.run("init", self.dir, "--hosts", ",".join(map(self.listed, self.members)),
                  "--folder", self.dir, "--capacity", node_capacity * len(self.members),
                  "--archive", "s3://cairn", "--archive-endpoint", f"http://{HUB}:{ARCHIVE_PORT}",
@@ -125,9 +128,13 @@ class HostedCluster(Cluster):
                 f'\n[[node]]\nrack = "{self.racks[node]}"\n'
                 f'disks = {list(map(str, self.disks(node)))}\n{table}'
                 for node, table in enumerate(tables)))
+        self.prepare_disks(node_capacity)
         for node in self.members:
             self.start_node(node)
         self.wait_healthy()
+
+    def prepare_disks(self, node_capacity: int) -> None:
+        """Plain folders need nothing."""
 
     def disks(self, node: int) -> list[Path]:
         """They are named after the node, so a successor gets its own."""

@@ -13,14 +13,18 @@ from .cluster import remove_in_use, wait_for
 from .history import Recorder
 from .hosts import CUTS, SICKNESSES, HostedCluster
 from .outages import OUTAGES, Outage
+from .power import PoweredCluster, starved
 
-DESTRUCTIVE = ("wipe", "roll-back", "wipe-rack", "lose-disk", "rot", *OUTAGES)
+DESTRUCTIVE = ("wipe", "roll-back", "wipe-rack", "lose-disk", "rot", "wipe-two", "wipe-after-detours",
+               *OUTAGES)
 CHANGES = ("add", "retire", "replace", "replace-dead", "restart-all")
 USUAL = {"kill": 5, "pause": 4, "wipe": 3, "roll-back": 3, **dict.fromkeys([*CUTS, *CHANGES], 1)}
 DURING_CHANGE = ("kill-during-change", "pause-during-change")
 IN_RACKS = ("kill-rack", "isolate-rack", "wipe-rack", "lose-disk")
+POWER_CUTS = ("power-cut", "power-cut-some", "power-cut-all")
+NEED_ROOT = (*POWER_CUTS, "starve", "starve-half")
 WEIGHTS = {**USUAL, **dict.fromkeys([*DURING_CHANGE, *IN_RACKS, *OUTAGES, "purge-log", "rot", "kill-two"], 3),
-           **dict.fromkeys(SICKNESSES, 3)}
+           **dict.fromkeys([*SICKNESSES, *NEED_ROOT, "wipe-two", "wipe-after-detours"], 3)}
 
 
 def repaired(status: dict[str, Any]) -> bool:
@@ -89,7 +93,8 @@ class Nemesis:
         if kind in (*DESTRUCTIVE, *CHANGES, *DURING_CHANGE):
             self.wait_healthy()
         record = self.recorder.sent("fault", {"kind": kind, "node": node, "aimed_at_coordinator": aimed})
-        outage = self.recorder.sent("outage", {"step": kind}) if kind in OUTAGES else None
+        several = kind in (*OUTAGES, *POWER_CUTS[1:])
+        outage = self.recorder.sent("outage", {"step": kind}) if several else None
         if kind in CHANGES:
             self.change(kind, node)
         elif kind in DURING_CHANGE:
@@ -101,23 +106,77 @@ class Nemesis:
                                  self.record_blank_folders), node)
         elif kind == "purge-log":
             self.purge_log(seconds)
-        elif kind == "kill-two":
-            pair = (node, self.cluster.members[self.cluster.members.index(node) - 3])
-            self.cluster.kill(*pair)
-            time.sleep(seconds)
-            for member in pair:
-                self.cluster.start_node(member)
+        elif kind in ("kill-two", "wipe-two"):
+            self.lose_two(kind, node, seconds)
+        elif kind == "wipe-after-detours":
+            self.wipe_after_detours(node, seconds)
+        elif kind in POWER_CUTS:
+            self.cut_power(kind, node, seconds)
+        elif kind.startswith("starve"):
+            self.starve(kind, node, seconds)
         elif kind == "rot":
             self.rot(node, seconds)
         else:
             self.inflict(kind, node, seconds)
         self.recorder.got(*record, {})
 
-        if kind in DESTRUCTIVE or settle:
+        if kind in DESTRUCTIVE or several or settle:
             self.wait_healthy()
         self.cluster.wait_serving()
         if outage:
             self.recorder.got(*outage, {})
+
+    def with_others(self, node: int, count: int) -> list[int]:
+        return [node, *self.random.sample([other for other in self.cluster.members if other != node], count)]
+
+    def lose_two(self, kind: str, node: int, seconds: float) -> None:
+        """The catalog may lose only one disk at a time, so the second of two that are wiped keeps that."""
+        other = self.cluster.members[self.cluster.members.index(node) - 3]
+        self.cluster.kill(node, other)
+        if kind == "wipe-two":
+            for file in self.cluster.node_dir(other).rglob("*.shards"):
+                file.unlink()
+            self.wipe(node)
+        time.sleep(seconds)
+        for member in node, other:
+            self.cluster.start_node(member)
+
+    def wipe_after_detours(self, node: int, seconds: float) -> None:
+        """Writers go around a slow node. As soon as it is well, before any repair, another loses its disk."""
+        with self.cluster.sick(node, self.random.choice(["slow-disk", "hung-disk", "crawling-link"])):
+            time.sleep(2 + seconds / 2)
+        self.inflict("wipe", self.with_others(node, 1)[1], 0)
+
+    def cut_power(self, kind: str, node: int, seconds: float) -> None:
+        """Only a cut of several in an outage of the archive may need the word that the disks are current."""
+        assert isinstance(self.cluster, PoweredCluster)
+        others = len(self.cluster.members) - 1
+        count = {"power-cut": 0, "power-cut-all": others}.get(kind, self.random.randint(1, others - 1))
+        nodes = self.with_others(node, count)
+        self.recorder.note("evidence", disks_cut=len(nodes), dropped_writes=self.cluster.cut_power(*nodes))
+        time.sleep(seconds)
+        for member in nodes:
+            self.cluster.start_node(member)
+        if count and self.rejecting:
+            self.reject_uploads(False)
+            status = self.cluster.wait_status("an end of the doubt", lambda status: (
+                status["buffer_healthy"] or "--disks current" in str(status["problems"])))
+            if not status["buffer_healthy"]:
+                self.cluster.administer("recover", "--disks", "current")
+                self.recorder.note("evidence", disks_called_current=1)
+
+    def starve(self, kind: str, node: int, seconds: float) -> None:
+        nodes = self.with_others(node, 0 if kind == "starve" else len(self.cluster.members) // 2 - 1)
+        with starved(list(map(self.cluster.group, nodes)), self.random.choice([1, 3, 8])) as evidence:
+            time.sleep(2 * seconds)
+        self.recorder.note("evidence", **evidence)
+
+    def wipe(self, node: int) -> None:
+        self.cluster.wipe(node)
+        self.blank.add(node)
+        # With too few older folders, it waits until the archive has taken note of the blank ones.
+        if len(self.blank) >= max(3, len(self.cluster.members) - 1):
+            self.reject_uploads(False)
 
     def stop_in_turn(self, node: int) -> None:
         """Only `cairn wait` says when. It needs the archive in the same case as wait_healthy."""
@@ -237,11 +296,7 @@ class Nemesis:
             if kind == "kill":
                 self.cluster.kill(node)
             elif kind == "wipe":
-                self.cluster.wipe(node)
-                self.blank.add(node)
-                # With too few older folders, it waits until the archive has taken note of the blank ones.
-                if len(self.blank) >= max(3, len(self.cluster.members) - 1):
-                    self.reject_uploads(False)
+                self.wipe(node)
             else:
                 self.cluster.roll_back(node, self.snapshots.pop(node))
             hold()

@@ -22,8 +22,9 @@ def open_version(client: Client, run: str, version: int, op: str = "open") -> di
     return {"run": run, "version": version, "job": call.result["job"], "attempt": call.result["attempt"]}
 
 
-def saved_versions(client: Client, run: str, states: tuple[str, ...] = SAVED, **notes: bool) -> list[int]:
-    listed = client.call("versions", run=run, **notes).result or []
+def saved_versions(client: Client, run: str, states: tuple[str, ...] = SAVED, op: str = "versions",
+                   **notes: bool) -> list[int]:
+    listed = client.call(op, run=run, **notes).result or []
     return [info["version"] for info in listed if info["state"] in states]
 
 
