@@ -72,7 +72,7 @@ class Holders(Facts):
         """The launches that accepted a loss between the commit and the listing. A job must have said so."""
         return [call for call in self.launches
                 if call.args["accepts"] and call.result["code"] != 7 and call.start < listing.start
-                and self.committed[txn].start < call.end and call.args["holder"] != holder_of(txn)
+                and self.earliest_commit(txn) < call.end and call.args["holder"] != holder_of(txn)
                 and (call.args["kind"] == "Site" or "did not end cleanly" in call.result["said"])]
 
 
@@ -89,7 +89,7 @@ def no_loss_is_silent(facts: Holders) -> Findings:
         if listing.args["holder"] == holder_of(txn):
             if holder_of(txn) not in facts.crippled:
                 yield f"it lacks its own {txn}", listing
-        elif not facts.told(txn, listing):
+        elif not (facts.told(txn, listing) or is_late(facts, txn)):
             yield f"{txn} is gone, and nobody has accepted that", listing
 
 
@@ -134,6 +134,13 @@ def is_unaware(facts: Holders, call: Call) -> bool:
     return (any(each.args["holder"] == name and each.args["kind"] == "Site" for each in facts.serving)
             and any(out.args == {"holder": name, "how": "isolated"} and out.start < call.end
                     and call.start < out.end + NEXT_LOOK_S for out in facts.of("out")))
+
+
+def is_late(facts: Holders, txn: Txn) -> bool:
+    """Whether such a site committed it when its successor already served."""
+    return any(old.args["holder"] == holder_of(txn) and new.end < facts.earliest_commit(txn)
+               and is_unaware(facts, facts.finishes[txn][0])
+               for old, new in zip(facts.serving, facts.serving[1:]))
 
 
 def one_holder_answers(facts: Holders) -> Findings:
