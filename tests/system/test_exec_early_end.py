@@ -103,3 +103,35 @@ def test_nothing_can_tell_parts_of_one_kind_from_checkpoints_that_grow(site: Sit
     held = [set(site.files(version)) for version in site.fit()]
     assert held == [{"chk.1.0"}, {"chk.1.1", "chk.2.0"}], output
     assert site.code == 4 and 'in "chk.1.0"' in output and "chk.2.1" in output, output
+
+
+@pytest.mark.parametrize("seed", SEEDS[::2])
+@needs_no_stall
+def test_a_prune_leaves_a_whole_checkpoint_of_a_program_that_is_called_self_contained(site: Site,
+                                                                                      seed: int) -> None:
+    """No early --end of these shows in time, as their parts are of one kind."""
+    dice = random.Random(seed)
+    parts, shape = dice.choice([2, 3]), ["one sign", "bursts", "no pause"][seed // 2 % 3]
+    checkpoints = [[f"chk.{step}.{part}" for part in range(parts)] for step in range(dice.choice([3, 4]))]
+    barriers, end = (3, f"chk.*.{dice.randrange(parts - 1)}") if shape == "one sign" else (1, "chk*")
+    words: list[str] = []
+    for names in checkpoints:
+        words += [word for name in names for word in (f"first:{name}", *["barrier"] * barriers)]
+        words += ["sleep"] * (shape == "bursts")
+    run_under(site, Program(dice.choice([1, 2]), words, [], "", []), "--end", end, "--self-contained")
+    for version in site.saved():
+        site.cluster.run("persist", site.run, version)
+    site.cluster.run("prune", site.run, "--keep-last", 1)
+    kept = {name for version in site.fit() for name in site.files(version)}
+    assert any(kept.issuperset(names) for names in checkpoints), (words, end, kept)
+
+
+@pytest.mark.parametrize(("barriers", "flags"), [(3, []), (1, ["--writers", "any"])])
+def test_a_prune_spares_nothing_for_checkpoints_that_repeat_the_first(site: Site, barriers: int,
+                                                                      flags: list[str]) -> None:
+    """Nothing can tell these from the parts of one checkpoint, each with a sign."""
+    words = [word for step in range(3) for word in (f"all:chk.{step}", *["barrier"] * barriers)]
+    run_under(site, Program(1, words, [], "", []), "--end", "chk*", "--self-contained", *flags)
+    site.cluster.run("persist", site.run, 3)
+    site.cluster.run("prune", site.run, "--keep-last", 1)
+    assert (site.code, site.saved()) == (0, [3])

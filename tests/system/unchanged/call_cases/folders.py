@@ -31,7 +31,8 @@ def deletes_a_real_file_and_dies() -> None:
 def keeps_two() -> None:
     steps = sorted(int(file.read_text()) for file in Path().glob("chk.*/0"))
     got(steps)
-    for step in range(max(steps, default=0) + 1, max(steps, default=0) + 3):
+    first = max(steps, default=0) + 1
+    for step in range(first, first + int(sys.argv[2])):
         WORLD.Barrier()
         os.makedirs(f"chk.{step}", exist_ok=True)
         save(f"chk.{step}/0", str(step))
