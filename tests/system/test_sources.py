@@ -6,6 +6,7 @@ from pathlib import Path
 
 import pytest
 from faults.cluster import BIN, Cluster, Command
+from jobs import jobs_in
 from support import ABORTED, INVALID, REFUSED, block, info, start_rank
 from test_history import BatchJob, steps
 from test_processes import under
@@ -77,8 +78,9 @@ def test_a_restore_counts_for_all_processes_above_it(shared: Cluster, run: str, 
 
 
 # No process ties these to their script.
-HIDDEN = ["unshare -rpf --mount-proc {}", "unshare -rpf --mount-proc bash -c 'ls; {}; exit'",
-          "{} --job elsewhere",
+CONTAINER = "unshare -rpf --mount-proc {}"
+ORPHAN = "(parent=$BASHPID; (while [ -e /proc/$parent ]; do sleep 0.02; done; exec {}) &) | cat"
+HIDDEN = [CONTAINER, "unshare -rpf --mount-proc bash -c 'ls; {}; exit'", "{} --job elsewhere",
           "rm -f done; (bash -c 'sleep 0.2; {}; touch done' &); until [ -e done ]; do sleep 0.1; done"]
 
 
@@ -90,6 +92,7 @@ def test_a_restore_counts_for_the_next_save_of_its_folder(shared: Cluster, run: 
     save = f"cairn save {run} next state"
     old, new, plot, look = (form.format(f"cairn restore {run} {what}")
                             for what in ("1 link", "restart link", "1 plot", "1 link --look"))
+    plot = CONTAINER.format(f"cairn restore {run} 1 plot") if "&)" in form else plot  # An orphan's counts.
     said = script(shared, tmp_path, f"cd {tmp_path}; {save}; {save}; {old}; {save}", REFUSED).err
     assert "versions 1 and 2" in said
     restart = f"cairn restore {run} restart input --take-over"
@@ -111,9 +114,106 @@ def test_a_restore_counts_for_folders_in_and_around_its_own(shared: Cluster, run
                                                             restored: str, saved: str) -> None:
     write(tmp_path / "state", {"sub/x": b"x"})
     save = f"cairn save {run} next {saved}"
-    old = HIDDEN[0].format(f"cairn restore {run} 1 {restored} --extra keep")
+    old = CONTAINER.format(f"cairn restore {run} 1 {restored} --extra keep")
     said = script(shared, tmp_path, f"cd {tmp_path}; {save}; {save}; {old}; {save}", REFUSED).err
     assert "versions 1 and 2" in said
+
+
+def in_own_group(cluster: Cluster, top: Path, text: str, code: int = 0) -> Command:
+    """As a terminal's shell or a scheduler starts a script."""
+    (top / "inner").write_text(text)
+    return script(cluster, top, f"cd {top}; setsid --wait bash -e inner; exit", code)
+
+
+@pytest.mark.parametrize("form", [ORPHAN, ORPHAN.format("bash -c 'ls; timeout 600 {}; exit'")])
+def test_an_orphans_restore_counts_for_its_process_group(shared: Cluster, run: str, tmp_path: Path,
+                                                         form: str) -> None:
+    write(tmp_path / "state", {"x": b"x"})
+    save, put = f"timeout 600 cairn save {run} next state", f"cairn put {run} next x=state/x"
+    old, new, look = (form.format(f"cairn restore {run} {what}")
+                      for what in ("1 input", "restart input", "1 input --look"))
+    assert "versions 1 and 2" in in_own_group(shared, tmp_path, f"{save}; {save}; {old}; {save}", REFUSED).err
+    in_own_group(shared, tmp_path, f"{save} --from 2; {look}; {save}")
+    assert "neither saved nor read" in in_own_group(shared, tmp_path, f"{new}; {save}", REFUSED).err
+    # Another group's does not.
+    (tmp_path / "other").write_text(old)
+    in_own_group(shared, tmp_path, f"{save} --from 4; setsid --wait bash other; {save}")
+    assert "versions 1 and 7" in in_own_group(shared, tmp_path, f"{save} --from 6; {old}; {put}", REFUSED).err
+
+
+def test_nothing_can_tell_a_containers_restore_from_anothers_plot(shared: Cluster, run: str,
+                                                                  tmp_path: Path) -> None:
+    """Whether the solver reads `input` is all that differs. One token ties the two together."""
+    write(tmp_path / "state", {"x": b"x"})
+    save, old = f"cairn save {run} next state", CONTAINER.format(f"cairn restore {run} 1 input")
+    script(shared, tmp_path, f"cd {tmp_path}; {save}; {save}; {old}; cp input/x state; {save}")
+    assert info(shared, run, 3)["parent"] == 2
+    said = script(shared, tmp_path, f"cd {tmp_path}; {save} --job j --from 3; {old} --job j; {save} --job j",
+                  REFUSED).err
+    assert "versions 1 and 4" in said
+
+
+@pytest.mark.parametrize(("flags", "batch"), [("", {}), ("--job one", {}), ("", {"SLURM_JOB_ID": "101"})])
+def test_a_restore_from_the_archive_is_a_source(shared: Cluster, run: str, tmp_path: Path, flags: str,
+                                                batch: dict[str, str]) -> None:
+    write(tmp_path / "state", {"x": b"x"})
+    save = f"cairn save {run} next state {flags}"
+    old = f"cairn persist {run} 1; cairn restore {run} 1 input {flags} --archive {shared.dir}/cluster.toml"
+    said = script(shared, tmp_path, f"""cd {tmp_path}; {save}; {save}; {old} --look; {save}
+                                        {old}; cairn restore {run} restart input --take-over {flags}; {save}
+                                        {old}; {save} && exit 1
+                                        {save} --from 1 --history branch; {save}""", 0,
+                  **batch, XDG_STATE_HOME=f"{tmp_path}/home").err
+    assert "versions 1 and 4" in said
+    assert [entry["parent"] for entry in shared.json("ls", run)] == [None, 1, 2, 3, 1, 5]
+    assert not list(tmp_path.glob("home/cairn/restores/*/*"))
+
+
+def test_a_restore_from_the_archive_that_may_be_partial_blesses_no_save(shared: Cluster, run: str,
+                                                                        tmp_path: Path) -> None:
+    def launch(code: int, verb: str, version: object, *flags: object) -> str:
+        ranks = [shared.spawn(verb, run, version, tmp_path / str(rank), "--per", "rank", "--rank", rank,
+                              "--ranks", 2, *flags) for rank in (0, 1)]
+        return "".join(rank.finish(code).err for rank in ranks)
+
+    for rank in "01":
+        write(tmp_path / rank, {"x": b"x"})
+    for step in 1, 2:
+        launch(0, "save", "next", "--job", "first", "--step", step)
+    shared.run("persist", run, 2)
+    archive = "--archive", shared.dir / "cluster.toml"
+    launch(0, "restore", 1, "--job", "first", *archive)
+    assert "versions 1 and 2" in launch(REFUSED, "save", "next", "--job", "first", "--step", 3)
+    launch(0, "restore", 2, "--job", "second", *archive)
+    assert "neither saved nor read" in launch(REFUSED, "save", "next", "--job", "second", "--step", 3)
+    launch(0, "save", "next", "--job", "second", "--step", 3, "--history", "trust")
+
+
+def test_a_restore_that_can_leave_no_note_changes_nothing(shared: Cluster, run: str, tmp_path: Path) -> None:
+    shared.run("save", run, 1, write(tmp_path / "state", {"x": b"x"}))
+    shared.run("persist", run, 1)
+    restore = f"cairn restore {run} 1 {tmp_path}/copy --archive {shared.dir}/cluster.toml"
+    assert "give --look" in script(shared, tmp_path, restore, REFUSED, XDG_STATE_HOME="/dev/null").err
+    assert not (tmp_path / "copy/x").exists()
+    script(shared, tmp_path, f"{restore} --look", XDG_STATE_HOME="/dev/null")
+
+
+def test_a_restore_with_a_readers_credential_is_a_source(shared: Cluster, run: str, tmp_path: Path) -> None:
+    write(tmp_path / "state", {"x": b"x"})
+    reads = "--config reader.toml"
+    save, old = f"cairn save {run} next state", f"cairn restore {run} 1 input {reads}"
+    issue = f"cairn credential issue {run} --access read --all-runs --output reader.toml"
+    text = f"cd {tmp_path}; {issue}; {save}; {save}; {old}; cairn restore {run} 2 plot --look {reads}; {save}"
+    assert "versions 1 and 2" in script(shared, tmp_path, text, REFUSED).err
+
+
+def test_a_restore_between_two_jobs_is_a_source(tmp_path: Path) -> None:
+    with jobs_in(tmp_path) as jobs:
+        write(tmp_path / "state", {"x": b"x"})
+        save = "cairn job --archive archive --interface lo --timeout 3m -- cairn save sim next state"
+        old = "cairn restore sim 1 input --archive archive"
+        (tmp_path / "script").write_text(f"{save}; {save}; {old}; {save}")
+        assert "versions 1 and 2" in jobs.spawn("bash", "-e", "script").finish(REFUSED).err
 
 
 def test_a_script_that_saves_leaves_its_caller_no_source(shared: Cluster, run: str, tmp_path: Path) -> None:

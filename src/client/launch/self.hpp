@@ -8,6 +8,8 @@ namespace cairn::client {
 std::string own_host();
 /// Its number, if it has no name.
 std::string own_user();
+/// $HOME, or else what the system has. It is "/" if there is none.
+std::string own_home();
 /// With its batch job.
 commit::Actor own_actor();
 

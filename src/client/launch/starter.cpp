@@ -19,6 +19,7 @@ namespace {
 struct Stat {
   pid_t id = 0;
   pid_t parent = 0;
+  pid_t group = 0;
   pid_t session = 0;
   bool only_forked = false;  ///< It runs its parent's program.
   bool had_children = false;
@@ -35,6 +36,7 @@ Stat stat_of(pid_t id) {
   if (fields.size() < 20) fail(Errc::not_found, "process {} has ended", id);
   return {id,
           std::stoi(fields[1]),
+          std::stoi(fields[2]),
           std::stoi(fields[3]),
           (std::stoul(fields[6]) & fork_without_exec) != 0,
           fields[8] != "0",
@@ -47,6 +49,18 @@ std::string name_of(const Stat& process) {
                   std::filesystem::read_symlink("/proc/self/ns/pid").string(), process.id, process.start);
   const std::string digest = hmac_sha256(text, "starter").substr(0, 8);
   return fmt::format("{:02x}", fmt::join(std::vector<std::uint8_t>(digest.begin(), digest.end()), ""));
+}
+
+std::string group_of(const Stat& process) { return name_of({.id = process.group}); }
+
+// A child is in its parent's group, or has been given one of its own.
+std::string find_orphans_group() {
+  for (Stat child = stat_of(getpid());;) {
+    auto parent = attempt([&] { return stat_of(child.parent); });
+    if (!parent.ok()) return "";
+    if (child.group != parent.value().group && child.group != child.id) return group_of(child);
+    child = parent.value();
+  }
 }
 
 /// Its command line, with a zero after each word.
@@ -73,8 +87,9 @@ bool is_users(pid_t id) {
 }
 
 Starter with_lineage(Stat process, std::string former_self) {
-  Starter found{name_of(process), std::move(former_self)};
-  while (found.lineage.size() < commit::most_ancestors) {
+  Starter found{.name = name_of(process), .former_self = std::move(former_self), .group = group_of(process)};
+  // A group is named beside them.
+  while (found.lineage.size() + 1 < commit::most_ancestors) {
     if (found.of_user == found.lineage.size() && is_users(process.id)) ++found.of_user;
     found.lineage.push_back(name_of(process));
     auto parent = attempt([&] { return stat_of(process.parent); });
@@ -107,7 +122,11 @@ Starter find_starter() {
 
 const Starter& starter() {
   static const Starter found = [] {
-    auto result = attempt(find_starter);
+    auto result = attempt([] {
+      Starter nearest = find_starter();
+      nearest.orphans_group = find_orphans_group();
+      return nearest;
+    });
     return result.ok() ? result.value() : Starter{};
   }();
   return found;

@@ -17,6 +17,10 @@ struct Starter {
   /// That starter and all above it, the nearest first,
   std::vector<std::string> lineage;
   std::size_t of_user = 0;  ///< of which the first so many are this user's.
+  /// The starter's process group. A later group may get the same name.
+  std::string group;
+  /// If this command or a process above it is an orphan, the group that it still shares with those it lost.
+  std::string orphans_group;
 };
 
 /// It is found at the first call, which should come before the command starts any child.

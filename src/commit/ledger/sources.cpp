@@ -50,6 +50,12 @@ Reads of_folder(std::uint64_t folder) {
   return {.job = origin, .origin = origin};
 }
 
+/// Empty if there is none.
+std::string group_among(const std::set<std::string>& ancestors) {
+  const auto found = ancestors.lower_bound(std::string(group_mark));
+  return found != ancestors.end() && found->starts_with(group_mark) ? *found : "";
+}
+
 void forget_folders_before(Ledger& ledger, const std::string& name, std::uint64_t order) {
   std::vector<Reads> old;
   std::ranges::copy_if(
@@ -192,12 +198,14 @@ std::set<const Record*> taken_by_relatives(const Ledger& ledger, const Report& r
 
 std::set<const Record*> taken_into_folder(const Ledger& ledger, const Report& report) {
   std::set<const Record*> taken;
-  if (report.folder.empty()) return taken;
+  if (report.folder.empty() && report.ancestors.empty()) return taken;
   std::set<std::string> around;
   for (const std::uint64_t folder : report.folder) around.insert(of_folder(folder).origin);
-  const std::string saved = of_folder(report.folder.front()).origin;
+  const std::string saved = report.folder.empty() ? "" : of_folder(report.folder.front()).origin;
+  const std::string group = group_among(report.ancestors);
   for (const Reads& reads : ledger.run(report.run).reads | std::views::values) {
-    if (!around.contains(reads.origin) && !reads.above.contains(saved)) continue;
+    const bool is_of_group = reads.origin.starts_with(folder_mark) && reads.above.contains(group);
+    if (!around.contains(reads.origin) && !reads.above.contains(saved) && !is_of_group) continue;
     for (const TxnId txn : reads.taken | std::views::keys) taken.insert(record_in(ledger, report.run, txn));
   }
   return taken;
@@ -226,6 +234,7 @@ void note_read(Ledger& ledger, const query::DidRead& read, const std::string& us
     Reads filled = of_folder(read.folder.front());
     for (const std::uint64_t outer : read.folder | std::views::drop(1))
       filled.above[of_folder(outer).origin] = 0;
+    if (const std::string group = group_among(read.ancestors); !group.empty()) filled.above[group] = 0;
     filled.taken[read.txn] = ledger.last_order();
     replace(ledger, read.run, reads_of(run, filled), filled);
   }

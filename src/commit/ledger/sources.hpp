@@ -30,8 +30,8 @@ bool saved_by(const Record& record, const Report& report);
 Sources sources_of(const Ledger& ledger, const Report& report, VersionId lowest);
 /// What commands have restored since that Record::order, under an ancestor that the report names.
 std::set<const Record*> taken_by_relatives(const Ledger& ledger, const Report& report, std::uint64_t since);
-/// What anybody has last restored into the report's folder, or one in or around it, since the run's last
-/// save.
+/// What has last been restored into a folder since the run's last save: by anybody if that is the report's
+/// folder or one in or around it, and otherwise by an orphan of the report's process group.
 std::set<const Record*> taken_into_folder(const Ledger& ledger, const Report& report);
 bool knows_job(const Ledger& ledger, const std::string& run, const std::string& origin);
 
