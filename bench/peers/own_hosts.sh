@@ -1,6 +1,7 @@
 #!/usr/bin/env bash
 # A checkpoint into the job's own hosts, by Cairn and by SCR in turn. Each host is a namespace with a capped link, a
-# node and PER ranks. ../capped.sh has the settings. It needs `cairn`, `peer_scr` and jq on the PATH.
+# node and PER ranks. ../capped.sh has the settings. It needs `cairn` and jq on the PATH, and without `peer_scr` there
+# it times Cairn alone.
 #
 #   bench/peers/own_hosts.sh NEW_FOLDER_IN_MEMORY MESH_FOLDER
 set -euo pipefail
@@ -46,7 +47,7 @@ by_cairn() {
 }
 
 for ((seed = 1; seed <= ROUNDS; ++seed)); do
-  by_scr "$1"
+  if command -v peer_scr >/dev/null; then by_scr "$1"; fi
   by_cairn "$1"
   by_cairn "$1" --async --spool "$folder"
 done
