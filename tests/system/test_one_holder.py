@@ -8,7 +8,7 @@ import time
 from pathlib import Path
 
 import pytest
-from faults.cluster import BIN, Cluster, group_alive, wait_for
+from faults.cluster import BIN, Cluster, Command, group_alive, wait_for
 from support import KiB, REFUSED, UNAVAILABLE, Start, check, copy_in_use, info, newest, put, start_put
 
 SMALL = ("--nodes", 4, "--capacity", "256MiB")
@@ -125,6 +125,21 @@ def test_a_holder_that_cannot_write_its_archive_is_not_replaced(start: Start, tm
     old.up()
     old.run("persist", "r", 2)
     check(old, "r", 2, KiB)
+
+
+def test_nothing_can_tell_a_holder_that_is_cut_off_from_everything_from_a_dead_one(start: Start,
+                                                                                   tmp_path: Path) -> None:
+    old = with_one_version(start, mount := tmp_path / "mount")
+    archive = mount.rename(tmp_path / "archive")
+    put(old, "r", 2, KiB)
+    script = f"""ip link set lo up; trap 'cairn down new' EXIT
+                 cairn up new --nodes 4 --capacity 256MiB --archive {archive} --timeout 3m >&2
+                 cairn recover --yes --timeout 3m >&2; cairn newest r --timeout 3m"""
+    env = old.env | {"PATH": f"{BIN}:{old.env['PATH']}:/usr/sbin", "CAIRN_CONFIG": "new/client.toml"}
+    new = Command(["env", "-C", str(tmp_path), "unshare", "-rn", "bash", "-ec", script], env).finish()
+    assert new.text.startswith("1\n") and newest(old, "r") == 2
+    mount.symlink_to(archive)
+    await_stopped(old)
 
 
 def fill_listen_queues(cluster: Cluster) -> None:

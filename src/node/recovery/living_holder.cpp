@@ -1,7 +1,6 @@
 #include "node/recovery/living_holder.hpp"
 
 #include "base/text.hpp"
-#include "net/greeting.hpp"
 
 namespace cairn::node {
 namespace {
@@ -11,19 +10,19 @@ constexpr Millis greeting_wait = 3s;
 }  // namespace
 
 void demand_holder_is_gone(const std::optional<archive::Counter>& counter, const std::set<Address>& own,
-                           bool even_if_paused, const std::stop_token& stop) {
+                           bool even_if_paused, const std::stop_token& stop, const Greet& greet) {
   if (!counter || counter->released || counter->node_key.empty()) return;
   std::set<Address> others;
   for (const std::string& text : counter->addresses) {
     auto address = attempt([&] { return parse_address(text); });
     if (address.ok() && !own.contains(address.value())) others.insert(address.value());
   }
-  auto [living, silent] = net::greet(others, counter->node_key, greeting_wait, stop);
+  auto [living, silent] = greet(others, counter->node_key, greeting_wait, stop);
   std::erase_if(living, [&](const auto& node) {
     return node.second.name && node.second.name->cluster != counter->cluster;
   });
   if (!living.empty())
-    for (const auto& [address, ours] : net::greet(own, counter->node_key, greeting_wait, stop).answers)
+    for (const auto& [address, ours] : greet(own, counter->node_key, greeting_wait, stop).answers)
       std::erase_if(living, [&ours = ours](const auto& node) { return node.second.process == ours.process; });
   if (!living.empty()) {
     fail(Errc::refused,

@@ -7,6 +7,7 @@
 #include "archive/incarnations.hpp"
 #include "archive/names.hpp"
 #include "commit/core/tenancy.hpp"
+#include "node/recovery/living_holder.hpp"
 #include "unit/node/memory_archive.hpp"
 #include "unit/node/simulated_time.hpp"
 
@@ -32,7 +33,13 @@ bool overlaps(const std::vector<Span>& spans, Millis from, Millis to) {
   return std::ranges::any_of(spans, [&](const Span& span) { return span.from <= to && from < span.to; });
 }
 
-enum class Planted : std::uint8_t { nothing, no_wait, pauses_do_not_count, no_check_after_the_write };
+enum class Planted : std::uint8_t {
+  nothing,
+  no_wait,
+  pauses_do_not_count,
+  no_check_after_the_write,
+  silence_is_death
+};
 
 struct Findings {
   int two_holders = 0;
@@ -41,6 +48,25 @@ struct Findings {
   int takeovers = 0;
   int refusals = 0;
   int stopped = 0;  ///< Holders that found a successor while they had something to say.
+  int living_replaced = 0;
+  int dead_spared = 0;
+  int paused_spared = 0;
+  int cut_off_replaced = 0;
+};
+
+/// What a successor meets at the addresses of one cluster, which has its incarnation as each port.
+struct Nodes {
+  /// For a successor that asks now.
+  bool give_sign(bool even_if_paused, bool paused) const {
+    return !cut_off && (paused ? !even_if_paused && 2 * living >= count : living > 0);
+  }
+
+  std::size_t count = 0;
+  std::size_t living = 0;  ///< Its first ones.
+  bool cut_off = false;    ///< From all successors. A stranger then has one port, and is silent.
+  const std::vector<Span>* pauses = nullptr;
+  std::optional<Millis> named_at;  ///< By its first counter.
+  bool released = false;
 };
 
 struct World {
@@ -58,10 +84,12 @@ struct World {
   std::mt19937_64 random;
   Planted planted;
   Findings& found;
+  const bool asks;                                ///< Whether successors greet the holder's nodes.
   const Millis latency = one_in(2) ? 2ms : 60ms;  ///< The most, each way.
   const std::vector<Span> outages = one_in(2) ? draw_spans(1) : std::vector<Span>();
   MemoryArchive objects;
   Incarnation winner = 1;
+  std::map<Incarnation, Nodes> nodes;
   SimulatedTime time;
 };
 
@@ -201,6 +229,8 @@ class Cluster {
       const Incarnation next = archive::reserve_incarnation(way_, 0, {});
       if (world_.planted == Planted::no_wait) {
         archive::Takeover(way_, next, {}, timer).win({});
+      } else if (world_.asks) {
+        take_over_after_asking(next, timer);
       } else {
         archive::take_over(way_, next, {}, {}, timer);
       }
@@ -210,9 +240,57 @@ class Cluster {
     world_.found.refusals += won.code() == Errc::refused ? 1 : 0;
   }
 
+  net::Greeted greet(const std::set<Address>& addresses) const {
+    net::Greeted heard;
+    std::size_t number = 0;
+    for (const Address& address : addresses) {
+      const Nodes& nodes = world_.nodes.at(address.port);
+      const bool lives = number++ < nodes.living && !nodes.cut_off;
+      if (lives ? overlaps(*nodes.pauses, now(), now()) : nodes.cut_off && number == 1) {
+        heard.silent.insert(address);
+      } else if (lives) {
+        heard.answers[address] = {};
+      }
+    }
+    return heard;
+  }
+
+  void take_over_after_asking(Incarnation next, const archive::Timer& timer) {
+    const bool even_if_paused = world_.one_in(4);
+    const Millis began = now();
+    Incarnation holder = 0;
+    bool has_sign = false;
+    const auto ask = [&](const std::optional<archive::Counter>& last) {
+      const Nodes& nodes = world_.nodes[holder = world_.winner];
+      const bool is_named = nodes.named_at && nodes.named_at < began && !nodes.released;
+      const bool paused = is_named && overlaps(*nodes.pauses, now(), now());
+      has_sign = is_named && nodes.give_sign(even_if_paused, paused);
+      auto gone = attempt([&] {
+        demand_holder_is_gone(last, {}, even_if_paused || world_.planted == Planted::silence_is_death, {},
+                              [&](const auto& addresses, auto&&...) { return greet(addresses); });
+      });
+      world_.found.dead_spared += !gone.ok() && is_named && !has_sign ? 1 : 0;
+      world_.found.paused_spared += !gone.ok() && paused ? 1 : 0;
+      gone.value();
+    };
+    archive::take_over(way_, next, {}, ask, timer);
+    world_.found.living_replaced += has_sign ? 1 : 0;
+    world_.found.cut_off_replaced += world_.nodes[holder].cut_off ? 1 : 0;
+  }
+
+  void place_nodes() {
+    Nodes& nodes = world_.nodes[own_.incarnation];
+    nodes = {.count = 4 + world_.random() % 5, .cut_off = world_.one_in(3), .pauses = &way_.pauses};
+    nodes.living = world_.one_in(2) ? nodes.count : world_.random() % nodes.count;
+    own_.node_key = "key";
+    while (own_.addresses.size() < nodes.count)
+      own_.addresses.insert(fmt::format("host{}:{}", own_.addresses.size(), own_.incarnation));
+  }
+
   void found(Incarnation incarnation) {
     own_ = {incarnation, 100 + incarnation};
     own_.holder = world_.one_in(2) ? Holder::job : Holder::site;
+    if (world_.asks) place_nodes();
     begin_term();
   }
 
@@ -228,7 +306,7 @@ class Cluster {
   }
 
   void release() {
-    released_ = true;
+    released_ = world_.nodes[own_.incarnation].released = true;
     archive::Counter last = own_;
     last.released = true;
     world_.time.spawn([this, last] { (void)attempt([&] { archive::write_counter(way_, {}, last, {}); }); });
@@ -255,6 +333,7 @@ class Cluster {
       EXPECT_LE(errand.counter.count, commit::Ledger(records_).cluster().tally.count);
       archive::write_counter(way_, {}, errand.counter, patience);
       last_raised_ = now();
+      if (auto& named_at = world_.nodes[own].named_at; !named_at) named_at = now();
       return {};
     }
     const auto claims = archive::look_for_claims(way_, own, errand.claims, false, patience);
@@ -320,9 +399,9 @@ class Cluster {
   Millis last_claimed_{0};
 };
 
-void play(std::uint64_t seed, Planted planted, Findings& found) {
+void play(std::uint64_t seed, Planted planted, Findings& found, bool asks = false) {
   SCOPED_TRACE(fmt::format("seed {}", seed));
-  World world{std::mt19937_64(seed), planted, found};
+  World world{std::mt19937_64(seed), planted, found, asks};
   archive::initialise_log(world.objects, {});
   archive::append_log(world.objects, 1, {1, ""}, {});
   std::list<Cluster> clusters;
@@ -349,6 +428,19 @@ TEST(OneHolder, NoRaceOrPauseLetsTwoClustersAcknowledge) {
   EXPECT_THAT(
       (std::array{found.acknowledged, found.in_outages, found.takeovers, found.refusals, found.stopped}),
       testing::Each(testing::Gt(0)));
+}
+
+TEST(OneHolder, OnlyAHolderThatGivesNoSignIsReplaced) {
+  Findings found;
+  for (std::uint64_t seed = 0; seed < 24 && !HasFailure(); ++seed) {
+    play(seed, Planted::nothing, found, true);
+    EXPECT_THAT((std::array{found.two_holders, found.living_replaced, found.dead_spared}), testing::Each(0))
+        << "seed " << seed;
+  }
+  EXPECT_THAT((std::array{found.paused_spared, found.cut_off_replaced}), testing::Each(testing::Gt(0)));
+  for (std::uint64_t seed = 0; seed < 60 && found.living_replaced == 0; ++seed)
+    play(seed, Planted::silence_is_death, found, true);
+  EXPECT_GT(found.living_replaced, 0);
 }
 
 TEST(OneHolder, TheModelFindsPlantedFaults) {
