@@ -15,7 +15,7 @@ void Admin::look() {
 }
 
 void Admin::hear(const commit::Answer& answer) {
-  const commit::ClusterMap& map = answer.map.value();
+  const commit::ClusterMap& map = answer.map.value().get();
   unfinished_ = reconcile(map.members);
   if (!unfinished_.empty()) return;
   if (!answer.health.changes.empty()) unfinished_ = answer.health.changes.front();

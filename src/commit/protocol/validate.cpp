@@ -88,6 +88,7 @@ void check_meet(const query::Meet& query) {
   check_job_token(query.job);
   check_origin(query.origin);
   check_rank(query.rank, query.ranks);
+  if (!query.others.empty()) check_rank(query.others.rbegin()->first, query.ranks);
   if (query.agenda.claims && !query.agenda.goes_back)
     fail(Errc::invalid, "a meeting that claims must go back");
   if (std::max(query.agenda.subject.size(), query.objection.message.size()) > limits::reason_bytes)

@@ -3,14 +3,13 @@
 // draw, and the meeting ends: with one version, in one record. See journal/restart-meeting.md.
 #pragma once
 
+#include <list>
+
 #include "commit/core/reply_gate.hpp"
 #include "commit/versions/admission.hpp"
 #include "commit/versions/readers.hpp"
 
 namespace cairn::commit {
-
-/// Whether it is for a meeting so large that each of these nodes passes on many such requests.
-bool is_from_crowd(const Ask& ask, std::size_t nodes);
 
 /// A new coordinator needs only the records of the meetings that have ended. The rest draw again.
 class Meetings {
@@ -30,11 +29,12 @@ class Meetings {
   /// For a query that is not held.
   Answer outcome(const query::Meet& query, const Grant& caller);
   /// Returns the requests that are held no longer. Call it in every step.
-  std::vector<Request> advance();
+  std::list<Request> advance();
 
  private:
   struct Meeting {
-    std::map<std::uint32_t, std::vector<Request>> held;  ///< By rank. Any may be a late copy.
+    std::list<Request> held;  ///< Any may be a late copy.
+    RankBits present;         ///< Their ranks.
     MeetingId id = 0;
     Millis drawn{0};
     bool has_drawn = false;
@@ -62,7 +62,7 @@ class Meetings {
   Admission& admission_;
   Readers& readers_;
   std::map<Key, Meeting> meetings_;
-  std::vector<Request> released_;
+  std::list<Request> released_;
   Millis checked_{0};
 };
 

@@ -92,41 +92,52 @@ void CoordinatorHost::ask(commit::Ask question, std::uint64_t peer, Callback<com
       contact.silence > patience(commit::timing::out_of_touch_among(node_.links().size()), contact.signs)) {
     return reply(failure(Errc::unavailable, "node {} says: {}", node_.self, problem()));
   }
+  std::unique_lock lock(mutex_);
   // A new job's ranks all lack the map, and the coordinator's one thread must not copy it for each.
   if (const auto own = node_.links().map(); own->stamp > question.map) {
-    reply = [own, known = std::exchange(question.map, own->stamp),
-             reply = std::move(reply)](Result<commit::Answer> answer) mutable {
+    reply = [news = news_(*own, std::exchange(question.map, own->stamp)),
+             reply = std::move(reply)](Result<commit::Answer> answer) {
       if (answer.ok()) {
-        std::optional<commit::ClusterMap>& given = answer.value().map;
-        commit::ClusterMap map = own->news_for(known);
-        if (given) map.update(std::move(*given));
-        given = std::move(map);
+        std::optional<commit::SharedMap>& map = answer.value().map;
+        if (auto later = std::exchange(map, news)) {
+          commit::ClusterMap both = news.get();
+          both.update(std::move(*later).take());
+          map = std::move(both);
+        }
       }
       reply(std::move(answer));
     };
   }
-  const bool in_crowd = commit::is_from_crowd(question, node_.links().size());
-  auto pass_on = [this, to = contact.coordinator.coordinator, question = std::move(question),
-                  reply = std::move(reply)]() mutable {
-    node_.links().call(
-        to, Lane::small, question,
-        {.timeout = std::clamp(question.hold, 0ms, commit::timing::longest_hold) + 10s, .patient = true},
-        std::move(reply));
-  };
-  in_crowd ? gather(std::move(pass_on)) : pass_on();
+  const std::size_t nodes = node_.links().size();
+  if (!commit::is_from_crowd(question, nodes)) {
+    lock.unlock();
+    return pass_on(contact.coordinator.coordinator, question, std::move(reply));
+  }
+  const bool first = crowd_.empty();
+  crowd_.add(std::move(question), std::move(reply));
+  if (first)
+    node_.links().network().schedule(commit::timing::gathering_among(nodes), [this] { pass_on_crowd(); });
 }
 
-void CoordinatorHost::gather(std::function<void()> call) {
-  const std::lock_guard lock(mutex_);
-  gathered_.push_back(std::move(call));
-  if (gathered_.size() > 1) return;
-  node_.links().network().schedule(commit::timing::gathering_among(node_.links().size()), [this] {
-    std::unique_lock taking(mutex_);
-    const auto calls = std::exchange(gathered_, {});
-    taking.unlock();
-    // One that is dropped is answered as unavailable.
-    for (const auto& one : calls) (void)attempt(one);
-  });
+void CoordinatorHost::pass_on(NodeId coordinator, const commit::Ask& question,
+                              Callback<commit::Answer> reply) {
+  node_.links().call(
+      coordinator, Lane::small, question,
+      {.timeout = std::clamp(question.hold, 0ms, commit::timing::longest_hold) + 10s, .patient = true},
+      std::move(reply));
+}
+
+void CoordinatorHost::pass_on_crowd() {
+  std::unique_lock lock(mutex_);
+  std::vector<commit::Crowd::Joint> joints = crowd_.take();
+  lock.unlock();
+  for (commit::Crowd::Joint& joint : joints) {
+    const auto to_all = [replies = std::move(joint.replies)](const Result<commit::Answer>& answer) {
+      for (const auto& reply : replies) reply(answer);
+    };
+    // Those that are dropped are answered as unavailable.
+    (void)attempt([&] { pass_on(relay_.contact().coordinator.coordinator, joint.ask, to_all); });
+  }
 }
 
 void CoordinatorHost::hand_over() {

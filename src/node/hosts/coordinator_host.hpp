@@ -3,6 +3,7 @@
 #pragma once
 
 #include "catalog/catalog.hpp"
+#include "commit/versions/crowd.hpp"
 #include "node/hosts/archive_errands.hpp"
 #include "node/hosts/relay_host.hpp"
 #include "node/hosts/term_host.hpp"
@@ -44,8 +45,8 @@ class CoordinatorHost {
   void find_coordinator();
   void hold(const catalog::Claim& claim, const std::stop_token& stop);
   void ask(commit::Ask ask, std::uint64_t peer, Callback<commit::Answer> reply);
-  /// Makes the call a little later, along with others, so that they share their packets.
-  void gather(std::function<void()> call);
+  void pass_on(NodeId coordinator, const commit::Ask& question, Callback<commit::Answer> reply);
+  void pass_on_crowd();
   std::shared_ptr<TermHost> term() const;
 
   Resources& node_;
@@ -59,7 +60,8 @@ class CoordinatorHost {
 
   mutable std::mutex mutex_;
   std::shared_ptr<TermHost> term_;
-  std::vector<std::function<void()>> gathered_;
+  commit::MapNews news_;
+  commit::Crowd crowd_;
   std::string trouble_;  ///< Why its last term ended, unless it has followed another node since.
   std::jthread thread_;
 };

@@ -24,6 +24,27 @@ TEST_F(Meeting, RanksThatPeekGetOneVersionAndLeaveTheRunToItsJob) {
   EXPECT_THAT(alone, testing::ThrowsMessage<Refused>(testing::HasSubstr("rank 1 of 2 did not come")));
 }
 
+TEST_F(Meeting, ACrowdWhoseNodesJoinItsRequestsGetsOneVersionAndGoesOn) {
+  store.run(run.name()).begin(1, {0, 1, "job"}, {.allow_empty = true}).commit();
+  const NodeId nodes = client::RunHandle::of(run).context->session.links.size();
+  const std::uint32_t size = 8 * nodes;
+  std::vector<std::future<VersionId>> ranks;
+  for (NodeId node = 0; node < nodes; ++node) {
+    const cairn::Run own = Store::connect().run(run.name());
+    client::Session& session = client::RunHandle::of(own).context->session;
+    session.move_contact(session.contact(), node);
+    for (std::uint32_t rank = node; rank < size; rank += nodes) {
+      ranks.push_back(std::async(std::launch::async, [own, me = Participant{rank, size, "job"}] {
+        const VersionId found = own.restart(me).value().id();
+        own.begin(2, me, {.allow_empty = true}).commit();
+        return found;
+      }));
+    }
+  }
+  for (auto& rank : ranks) EXPECT_EQ(rank.get(), 1);
+  EXPECT_EQ(run.newest(), 2);
+}
+
 TEST_F(Meeting, ARankThatWasInterruptedAsTheOthersWentBackDoesNotJoinThem) {
   client::Context& context = *client::RunHandle::of(run).context;
   commit::query::Meet other{run.name(), "job", 0, 0, 2, {commit::query::Choice::restart_point, true, true}};

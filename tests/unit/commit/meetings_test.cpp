@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "commit/protocol/timing.hpp"
+#include "commit/versions/crowd.hpp"
 #include "unit/commit/rig.hpp"
 
 namespace cairn::commit {
@@ -49,7 +50,24 @@ class MeetingJob : public Rig {
   /// Sends the rank's request, or a copy of it. Each stays in `copies`.
   void send(std::uint32_t rank) {
     ranks[rank].request = ++last_id_;
-    coordinator->ask(last_id_, copies.emplace_back(Ask{.query = *ranks[rank].call, .hold = hold}));
+    const Ask ask{.query = *ranks[rank].call, .hold = hold};
+    if (!crowd) return coordinator->ask(last_id_, copies.emplace_back(ask));
+    crowd->add(ask, [this, id = last_id_](Result<Answer> given) { answers[id] = given.value(); });
+  }
+
+  /// What a node does with the `crowd`, in both directions.
+  void pass_on() {
+    for (Crowd::Joint& joint : crowd ? crowd->take() : std::vector<Crowd::Joint>()) {
+      joints_[++last_id_] = std::move(joint.replies);
+      coordinator->ask(last_id_, copies.emplace_back(joint.ask));
+    }
+  }
+  void pass_back() {
+    std::erase_if(joints_, [this](const auto& joint) {
+      const auto given = answers.extract(joint.first);
+      if (given) std::ranges::for_each(joint.second, [&](const auto& reply) { reply(given.mapped()); });
+      return !given.empty();
+    });
   }
 
   /// Unlike the rig's, these two tell their own answer from those that a meeting lets go meanwhile.
@@ -70,6 +88,7 @@ class MeetingJob : public Rig {
 
   /// Returns whether the rank had an answer.
   bool hear(std::uint32_t rank) {
+    pass_back();
     Process& me = ranks[rank];
     const auto given = answers.extract(me.request);
     if (!me.call || !given) return false;
@@ -86,6 +105,7 @@ class MeetingJob : public Rig {
   /// Until all have ended their calls or wait. No time passes.
   void converse() {
     for (bool news = true; std::exchange(news, false);) {
+      pass_on();
       downward();
       for (std::uint32_t rank = 0; rank < ranks.size(); ++rank) news |= hear(rank);
     }
@@ -147,6 +167,7 @@ class MeetingJob : public Rig {
   void change_coordinator() {
     fail_over();
     settle();
+    pass_back();
     for (std::uint32_t rank = 0; rank < ranks.size(); ++rank) {
       if (ranks[rank].call && !answers.contains(ranks[rank].request)) send(rank);
     }
@@ -157,8 +178,10 @@ class MeetingJob : public Rig {
   std::string token = "job";
   std::uint32_t attempt = 0;
   Millis hold = deadline;
+  std::optional<Crowd> crowd;  ///< If set, requests wait here until they are passed on.
 
  private:
+  std::map<Ticket, std::vector<Callback<Answer>>> joints_;
   std::uint64_t last_id_ = 1000;
 };
 
@@ -541,11 +564,13 @@ TEST(Meetings, Of8000RanksTakeTwoRequestsEachAndOneRecord) {
 /// copies.
 class RandomMeetings : public MeetingJob {
  public:
-  explicit RandomMeetings(std::uint64_t seed)
+  RandomMeetings(std::uint64_t seed, bool in_crowd)
       : MeetingJob(2 + seed % 2),
         agenda_(seed % 3 == 0 ? to_restore : to_restart),
         random_(seed),
-        tries_(ranks.size()) {}
+        tries_(ranks.size()) {
+    if (in_crowd) crowd.emplace();
+  }
 
   void step() {
     const auto rank = static_cast<std::uint32_t>(random_() % ranks.size());
@@ -565,6 +590,7 @@ class RandomMeetings : public MeetingJob {
     } else if (chance < 20 && me.call) {
       send(rank);
     } else if (me.call) {
+      if (chance % 3 == 0) pass_on();
       downward();
       note_draws();
       if (hear(rank) && !me.call && went_on(rank)) go_on(rank);
@@ -609,20 +635,93 @@ class RandomMeetings : public MeetingJob {
   std::map<MeetingId, bool> all_inside_;
 };
 
-TEST(Meetings, InRandomOrdersGiveOneVersionAndMixNoTries) {
+void meet_in_random_orders(bool in_crowd, int steps) {
   constexpr int seeds = 300;
   std::size_t met = 0;
   int committed = 0;
   for (int seed = 0; seed < seeds && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
-    RandomMeetings job(seed);
-    for (int step = 0; step < 300; ++step) job.step();
+    RandomMeetings job(seed, in_crowd);
+    for (int step = 0; step < steps; ++step) job.step();
     met += job.given.size();
     committed += job.check_versions();
   }
   // Refusing everything would be safe too.
   EXPECT_GT(met, 4 * seeds);
   EXPECT_GT(committed, seeds / 2);
+}
+
+TEST(Meetings, InRandomOrdersGiveOneVersionAndMixNoTries) { meet_in_random_orders(false, 300); }
+TEST(Meetings, InRandomOrdersOfJointRequestsDoSoToo) { meet_in_random_orders(true, 450); }
+
+TEST(Meetings, Of8000RanksOn80HostsTakeTwoRequestsForEachHost) {
+  MeetingJob job(8000);
+  job.crowd.emplace();
+  for (std::uint32_t rank = 0; rank < 8000; ++rank) {
+    query::Meet mine = job.question(rank, to_restart);
+    mine.origin = fmt::format("host {}", rank % 80);
+    mine.call = mix(rank);
+    job.hold = job.deadline + Millis(rank % 97);
+    job.enter(mine);
+  }
+  job.converse();
+  EXPECT_EQ(job.all_got(), "2");
+  EXPECT_EQ(job.copies.size(), 2 * 80);
+}
+
+TEST(Meetings, ARankBeyondItsJobFailsAlone) {
+  MeetingJob job(2);
+  query::Meet wrong = job.question(0, to_restart);
+  wrong.others = {{1, 0}, {2, 0}};
+  EXPECT_EQ(job.ask(wrong).status.code, Errc::invalid);
+  job.crowd.emplace();
+  EXPECT_THROW(job.crowd->add({wrong}, {}), Invalid);
+  EXPECT_EQ(job.meet(), "2");
+}
+
+/// Ranks come in a random order, and a few differ or stay away. Returns what each got, and then for how long
+/// the version was being read as they ended their reads one by one.
+std::vector<std::string> meet_unalike(std::uint64_t seed, bool in_crowd) {
+  std::mt19937_64 random(seed);
+  const auto size = static_cast<std::uint32_t>(2 + random() % 70);
+  MeetingJob job(size);
+  if (in_crowd) job.crowd.emplace();
+  const query::Agenda agenda = std::array{to_restart, to_peek, to_restore}[random() % 3];
+  std::vector<std::uint32_t> order(size);
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::shuffle(order, random);
+  for (const std::uint32_t rank : order) {
+    query::Meet mine = job.question(rank, agenda);
+    mine.call = rank + 1;
+    mine.origin = fmt::format("host {}", random() % 3);
+    const auto oddity = random() % (8 * size);
+    if (oddity == 0) mine.objection = {Errc::not_found, "it has no folder"};
+    if (oddity == 1) mine.agenda.subject = "another";
+    if (oddity == 2) ++mine.attempt;
+    if (oddity != 3) job.enter(mine);
+    if (random() % 16 == 0) job.wait(Millis(random() % 100));
+  }
+  job.wait(2 * job.deadline);
+  std::vector<std::string> seen;
+  for (std::uint32_t rank = 0; rank < size; ++rank) seen.push_back(job.got(rank));
+  for (const std::uint32_t rank : order) {
+    for (const Record& record : job.ranks[rank].result.records)
+      job.ask(query::Reading{.run = "run", .txn = record.txn, .call = rank + 1, .ended = true});
+    seen.push_back(Ledger(job.catalog).run("run").being_read.empty() ? "free" : "read");
+  }
+  return seen;
+}
+
+TEST(Meetings, JointRequestsEndAsSingleOnesDo) {
+  std::map<std::string, int> endings;
+  for (std::uint64_t seed = 0; seed < 100 && !testing::Test::HasFailure(); ++seed) {
+    const std::vector<std::string> joint = meet_unalike(seed, true);
+    EXPECT_EQ(joint, meet_unalike(seed, false)) << seed;
+    for (const char* ending : {"did not come", "different calls", "no folder", "none", "read"})
+      endings[ending] +=
+          std::ranges::any_of(joint, [&](const auto& one) { return one.find(ending) != one.npos; });
+  }
+  for (const auto& [ending, count] : endings) EXPECT_GT(count, 2) << ending;
 }
 
 }  // namespace

@@ -106,7 +106,7 @@ TEST_F(Overview, ANodeDoesNotRetireWhileItHasASeatInTheCatalog) {
 
   rig.facts[0].catalog_seats = {0, 1, 2, 4};
   rig.pass(1500ms);
-  EXPECT_TRUE(rig.ask(query::Health{}).map.value().members[3].retired());
+  EXPECT_TRUE(rig.ask(query::Health{}).map.value().get().members[3].retired());
 }
 
 TEST_F(Overview, TimesOutliveTheCoordinator) {
