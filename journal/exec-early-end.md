@@ -38,6 +38,21 @@ The 300 programs of [the earlier comparison](exec-real-programs.md) were not kep
 A tester (a model) ran 25 jobs of LAMMPS, of which three left halves fit. They wrote two files in each turn of a loop that never paused, with several barriers between.
 More files now count after any number of barriers if the first has a new kind of name. With names of one kind they look like refinement, and the job only exits 4 at its end.
 
+## A prune under `--self-contained`
+
+A tester (a model) saw by reading that a prune then takes the other half. Five drawn programs with parts of one kind all lost their last whole checkpoint to `prune --keep-last 1`, even those that were stopped for their bursts. Now none does.
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Believe the flag only once a restart has worked | Exact, but a run's first job could prune nothing |
+| Always spare the version before | A drain rule and `--keep-every` would cost twice as much, for every correct program |
+| **Spare it until the job's versions repeat its first, and spare all while they come in a burst** | Chosen |
+
+A rest with no sign joins the next version, which then has other kinds or numbers of files than the first. Two such versions in a row hold a whole checkpoint. What a version needs is fixed as it opens, so a job's first two always spare the one before.
+The price is one more version for programs whose files vary, and `--writers any` for those that checkpoint at every barrier with no pause. The job names that flag.
+
+Parts that each give a sign, two barriers or 2 s apart, stay. Their calls are those of whole checkpoints, whose user has asked for just that prune. With m parts it takes up to 2m - 1 versions to hold a whole one, and nothing bounds m.
+
 ## What is left
 
 Each of these versions is the folder as a kill at its commit would have left it.
@@ -50,4 +65,4 @@ Each of these versions is the folder as a kill at its commit would have left it.
 | Is a rename that only changes digits, after a barrier | A rotation |
 
 With a sign for each part, a half is the restart point only until the next part commits, as it would be on disk.
-`src/posix` did not shrink. The rest of it is the hooks, stubs and returned files, where we found nothing to delete but features.
+`src/posix` did not shrink. The rest of it is the hooks, stubs and returned files, where we found nothing to delete but features. A later search for runs of four like lines found seven pairs, of which none is the same logic, and a count of each name's uses found no dead function.

@@ -131,3 +131,37 @@ It needs no stored field, as a folder's entry is a job's with another origin. Wh
 The tester also passed it with a restore into a folder inside or above the saved one, so each side now names the folders around its own. A `restore --archive` tells no cluster, and still passes.
 
 **A note borrows the run.** The record keeps the job that had it as `lender`, unfenced, and whoever else takes the run fences both. That answers the objection above. A program that holds the run, or has a version open, is fenced as before.
+
+## Restores that tell no cluster
+
+Between two `cairn job`s, `cairn restore --archive` of an older step was followed by a save that continued the newer one. The same script had done both, so this was never beyond telling. A restore with a credential that may only read had the same hole.
+
+The options were judged on cases, and only the last was built.
+
+| Option | Why not |
+|---|---|
+| A note in the archive | Readers often cannot write there. A site's cluster would have to read it before each save, and cannot in an outage |
+| The restore starts a buffer, as `mark --archive` does | It needs to write, and works only on a job's archive |
+| The restore tells the cluster of `CAIRN_CONFIG` | Between jobs there is none |
+| A stamp on the folder | It misses a solver that reads one folder and writes another, and many shared file systems have no attributes |
+| **A note under the user's home, with the very message that the cluster would have got** | Chosen. The store gains no rule |
+
+The user's next restore, restart or save of that run delivers the notes first, so their order among that user's calls is kept. A note names its version by the transaction's random ID, so another cluster's run of the same name leaves it alone.
+
+- **A first note is written before any file changes.** If that fails, so does the restore, unless it has `--look`. It stays if the restore fails, or if ranks have folders of their own, since nothing shows that all have finished. Such a note can cause a refusal, and never blesses a save.
+- **Only the first rank to come is judged,** so all ranks look before their first save, unless they have met. A program of several ranks does not look again, as a home that hangs or is mounted on demand would be in each stall.
+
+**Orphans.** The proof above was too strong: an orphan keeps its process group. Its restore now counts for that group's saves, as one into their folder would. The session was rejected, since two scripts under `nohup` share it, and the one's plots would stop the other's solver after a logout.
+
+**The model test** now plays restores from the archive, in a container, by an orphan and under another token. Writing its oracle showed one more wrong parent: a hidden restore of the restart point raised no doubt, so `--history branch` went back to the job's older save. It now does. Of the test's 8 seeds, 2 fail on the code from before.
+
+**What is left.**
+
+| Case | Can anything tell? |
+|---|---|
+| A restore without the save's token, into another folder, from another host, container or process group | No. With the solver reading that folder or not, every call is the same, and in the second case it is a plot that must stop no solver. A test shows it |
+| A container whose first process adopts an orphan of its own group | No. It looks like that process's child |
+| A hidden restore, then another job's save, then a branch | It could, but the store forgets folders at each save, or a solver that takes turns between two would be refused |
+| `--archive` under another home, or beside a running program of several ranks | It could, with a stamp or a look in each stall. This is a limit, and no proof |
+
+By reading: a home that the save can read and not write delivers a note at each save, which is then refused until the note is removed.

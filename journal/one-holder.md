@@ -110,3 +110,6 @@ A tester (a model) then found these on real processes.
 | `--trial` with the url still at the original replaced its cluster | Refused |
 
 Wrong guess: that making earlier rivals void was needed for safety. The model holds without it, since the earlier winner meets the later claim at its first look. It is needed so that one of two is refused, and not both told that they have won.
+
+**Asking, with generated cases.** The seeded test now also gives each cluster 4 to 8 nodes, some dead, paused or out of the successors' reach, and has successors ask them by the real rule. In 60 seeds none that gave a sign was replaced, and none that gave none was spared. It finds a planted fault that takes silence for death.
+A system test shows the holder that is cut off from everything, with its successor in a network of its own. That proof is exact for up to 64 nodes. Beyond that, a later node might answer, and is not asked.
