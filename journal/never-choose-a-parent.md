@@ -149,7 +149,7 @@ The options were judged on cases, and only the last was built.
 The user's next restore, restart or save of that run delivers the notes first, so their order among that user's calls is kept. A note names its version by the transaction's random ID, so another cluster's run of the same name leaves it alone.
 
 - **A first note is written before any file changes.** If that fails, so does the restore, unless it has `--look`. It stays if the restore fails, or if ranks have folders of their own, since nothing shows that all have finished. Such a note can cause a refusal, and never blesses a save.
-- **Only the first rank to come is judged,** so all ranks look before their first save, unless they have met. A program of several ranks does not look again, as a home that hangs or is mounted on demand would be in each stall.
+- **Only the first rank to come is judged,** so all ranks look before their first save, unless they have met. In a meeting only rank 0 looks. A program does not look again at its saves, as a home that hangs or is mounted on demand would be in each stall.
 
 **Orphans.** The proof above was too strong: an orphan keeps its process group. Its restore now counts for that group's saves, as one into their folder would. The session was rejected, since two scripts under `nohup` share it, and the one's plots would stop the other's solver after a logout.
 
@@ -162,6 +162,6 @@ The user's next restore, restart or save of that run delivers the notes first, s
 | A restore without the save's token, into another folder, from another host, container or process group | No. With the solver reading that folder or not, every call is the same, and in the second case it is a plot that must stop no solver. A test shows it |
 | A container whose first process adopts an orphan of its own group | No. It looks like that process's child |
 | A hidden restore, then another job's save, then a branch | It could, but the store forgets folders at each save, or a solver that takes turns between two would be refused |
-| `--archive` under another home, or beside a running program of several ranks | It could, with a stamp or a look in each stall. This is a limit, and no proof |
+| `--archive` under another home, or beside a running program | It could, with a stamp or a look in each stall. This is a limit, and no proof |
 
 By reading: a home that the save can read and not write delivers a note at each save, which is then refused until the note is removed.

@@ -28,10 +28,12 @@ fs::path folder_of(const std::string& run) {
 
 /// The oldest first. They may have been written on another host.
 std::set<fs::path> notes_in(const fs::path& folder) {
-  fs::path above;
-  for (const fs::path& part : folder) refresh_folder(AT_FDCWD, above /= part);
-  std::set<fs::path> notes;
   std::error_code absent;
+  // NFS may remember that the rest of the path was missing.
+  fs::path known = folder;
+  while (known.has_relative_path() && !fs::exists(known, absent)) known = known.parent_path();
+  refresh_folder(AT_FDCWD, known);
+  std::set<fs::path> notes;
   for (fs::directory_iterator entry(folder, absent), end; entry != end; entry.increment(absent)) {
     if (!entry->path().has_extension()) notes.insert(*entry);
   }
