@@ -1,20 +1,35 @@
 """Thousands of simulated ranks commit through hubs, and through a failover. `scale_bench` checks the keys."""
 
 import contextlib
-import json
+import os
+import random
 import socket
 import subprocess
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
 
 from faults.cluster import BIN, PATIENCE_S, Cluster
+from monitoring import events
 from support import Start
 
 
-def events(cluster: Cluster, name: str) -> list[Any]:
-    return [json.loads(line) for log in cluster.dir.glob("logs/node-*")
-            for line in log.read_text().splitlines() if f'"event":"{name}"' in line]
+@contextlib.contextmanager
+def starved(cluster: Cluster, nodes: int, rivals: int) -> Iterator[None]:
+    """The nodes share one core with that many busy loops, which stands for a job that is larger by as much.
+
+    Each has a session, as each node has, and Linux shares a core equally among those."""
+    core = {random.choice(sorted(os.sched_getaffinity(0)))}
+    with contextlib.ExitStack() as loops:
+        for _ in range(rivals):
+            loop = loops.enter_context(subprocess.Popen(["sh", "-c", "while :; do :; done"],
+                                                        start_new_session=True))
+            loops.callback(loop.kill)
+            os.sched_setaffinity(loop.pid, core)
+        for node in range(nodes):
+            for thread in os.listdir(f"/proc/{cluster.group(node)}/task"):
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread), core)
+        yield
 
 
 class Crowd:
@@ -79,9 +94,12 @@ def test_hubs_gather_keys_ahead_and_may_die(start: Start, tmp_path: Path) -> Non
 def test_a_crowd_that_waits_gets_its_verdicts_from_the_next_coordinator(start: Start) -> None:
     nodes, ranks = 6, 6000
     cluster = start("--nodes", nodes, "--capacity", "1GiB", "--tls", "always")
-    with crowd(cluster, nodes, ranks, "--keys", 20 * ranks, "--versions", 1) as job, job.version():
-        terms = len(events(cluster, "failover"))
-        cluster.kill(cluster.coordinator())
+    with (crowd(cluster, nodes, ranks, "--keys", 20 * ranks, "--versions", 1) as job,
+          contextlib.ExitStack() as hunger, job.version()):
+        head, terms = cluster.coordinator(), len(events(cluster, "failover"))
+        if "san" not in BIN.parent.name:  # A sanitizer's nodes would need ten times as long.
+            hunger.enter_context(starved(cluster, nodes, rivals=45))
+        cluster.kill(head)
     assert len(events(cluster, "failover")) == terms + 1
 
 
