@@ -9,7 +9,7 @@ import stat
 import subprocess
 import sys
 import tempfile
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import Any
 
@@ -201,6 +201,13 @@ def file_sizes(files: Iterable[Path]) -> dict[Path, int]:
 
 def shard_bytes(cluster: Cluster, node: int) -> int:
     return sum(file_sizes(shard_files(cluster, node)).values())
+
+
+def three_sharing(cluster: Cluster, four: Sequence[int]) -> list[int]:
+    """Three of those that all have a shard of one segment, among 8 or 9 nodes. Each stripe then leaves out
+    one node by chance. If that is ever one of the four, it is once the emptiest."""
+    assert len(four) == 4
+    return sorted(sorted(four, key=lambda node: shard_bytes(cluster, node))[1:])
 
 
 def largest(files: Iterable[Path]) -> Path:

@@ -7,7 +7,7 @@ import time
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (REFUSED, UNAVAILABLE, MiB, Start, check, drain_held, info, keep_unpersisted, members,
-                     node_statuses, put, put_cold, shard_files, used_bytes)
+                     node_statuses, put, put_cold, shard_bytes, shard_files, used_bytes)
 
 
 def test_a_read_from_a_paused_archive_gives_up(cluster: Cluster) -> None:
@@ -58,12 +58,13 @@ def test_a_new_catalog_finds_the_shards_on_stand_ins(start: Start) -> None:
     time.sleep(4)
     cluster.up()
     cluster.wait_healthy()
-    dead, *wiped = [node for node in range(17) if node not in members(cluster)][-3:]
+    three = [node for node in range(17) if node not in members(cluster)][-3:]
     runs = [f"r{run}" for run in range(4)]
     with drain_held(cluster):
         for run in runs:
             put(cluster, run, 1, MiB)
         cluster.wait_healthy()
+        *wiped, dead = sorted(three, key=lambda node: shard_bytes(cluster, node))
         others: int = sum(node["used_bytes"] for node in node_statuses(cluster) if node["node"] != dead)
         cluster.wipe(dead)
         wait_for("stand-ins to get the dead node's shards", lambda: used_bytes(cluster) > others)

@@ -17,7 +17,7 @@ import pytest
 from faults.cluster import BIN, Cluster, remove_in_use, wait_for
 from support import (INVALID, LARGE, NOT_FOUND, REFUSED, TWO_VERSIONS, UNAVAILABLE, MiB, Start, begin_and_put,
                      check, commit, digests, drain_held, job_of, keep_unpersisted, members, put,
-                     shard_files, succeed, wait_state, whole_status)
+                     shard_files, succeed, three_sharing, wait_state, whole_status)
 
 
 def lose_two_others(cluster: Cluster, node: int) -> None:
@@ -281,7 +281,8 @@ def test_status_claims_no_rack_while_a_version_from_before_the_racks_is_unpersis
     with drain_held(cluster):
         put(cluster, "r", 1, 9 * MiB)
         blockers = keep_unpersisted(cluster)
-    racks = "aaabbccdd"
+    three = three_sharing(cluster, range(4))
+    racks = dict(zip(sorted(range(9), key=lambda node: node not in three), "aaabbccdd"))
     restart_with(cluster, lambda node: f'host = "h{node}"\nrack = "{racks[node]}"\n')
     assert survives(cluster) == "node"
     for blocker in blockers:

@@ -5,7 +5,7 @@ from pathlib import Path
 import pytest
 from faults.cluster import Cluster, wait_for
 from support import (UNAVAILABLE, MiB, Start, block, check, content, info, keep_unpersisted, largest, members,
-                     put, shard_files, stopped, wait_state, whole_status)
+                     put, shard_files, stopped, three_sharing, wait_state, whole_status)
 
 NODES = range(9)
 SIZE = 8 * MiB  # It has a shard on every node.
@@ -22,9 +22,9 @@ def states_alone(cluster: Cluster) -> list[str]:
 def overtake(start: Start) -> tuple[Cluster, list[int]]:
     """Version 1 and its heir 2 wait for the three nodes that it returns, and 3 is persisted."""
     cluster = start("--nodes", len(NODES), "--capacity", "512MiB")
-    away = [node for node in NODES if node not in members(cluster)][:3]
     cluster.set_archive("outage=1")
     put(cluster, "r", 1, SIZE)
+    away = three_sharing(cluster, list(set(NODES) - set(members(cluster))))
     cluster.run("put", "r", 2, block(cluster, "own", b"x"), "--base", 1)
     cluster.kill(*away)
     put(cluster, "r", 3, SIZE)

@@ -7,7 +7,7 @@ import pytest
 from faults.client import Job
 from faults.cluster import Cluster, wait_for
 from support import (MiB, Start, begin_and_put, check, commit, digests, drain_held, in_own_network, info,
-                     job_of, members, put, shard_bytes, shard_files, succeed, wait_state)
+                     job_of, members, put, shard_bytes, shard_files, succeed, three_sharing, wait_state)
 
 
 def others(cluster: Cluster, nodes: int) -> list[int]:
@@ -136,7 +136,7 @@ def test_a_version_that_has_lost_too_many_shards_ends_and_its_next_try_commits(s
     cluster.wait_healthy()
     with drain_held(cluster), job_of(cluster, "r", 4) as job:
         finish_behind_another(cluster, job)
-        cluster.kill(*others(cluster, 8)[:3])
+        cluster.kill(*three_sharing(cluster, others(cluster, 8)[:4]))
         succeed(job.step("abort", version=1))
         wait_state(cluster, "r", 2, "aborted")
         assert "lost more shards than its parity covers with nodes" in info(cluster, "r", 2)["reason"]
