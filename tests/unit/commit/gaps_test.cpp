@@ -38,6 +38,52 @@ struct Case {
     }
   }
 
+  /// The slots of the dead pass to different live nodes, as their second ones.
+  void lend_slots(std::mt19937_64& random) {
+    std::vector<Group> groups = map.groups;
+    std::vector<NodeId> live;
+    for (const Slot& slot : groups[0]) {
+      if (map.up(slot.front())) live.push_back(slot.front());
+    }
+    std::ranges::shuffle(live, random);
+    for (auto next = live.begin(); Slot & slot : groups[0]) {
+      if (!map.up(slot.front())) slot.insert(slot.begin(), *next++);
+    }
+    map.set_groups(groups);
+  }
+
+  /// Returns the holding that the repair reports. The next one, like a survey, finds a shard in its own slot
+  /// first.
+  Holding repair(Mend mend, std::optional<NodeId> silent = {}) {
+    std::map<std::uint8_t, std::uint8_t> heard = slots;
+    std::erase_if(heard, [&](const auto& one) {
+      const auto [index, slot] = one;
+      return map.node_in(segment, slot) == silent ||
+             (slot != segment.slot_of(index) && !Seating(segment).admits(map, slot, index));
+    });
+    Holding holding{segment.placement};
+    for (const auto& [index, slot] : heard) {
+      const auto own = static_cast<std::uint8_t>(segment.slot_of(index));
+      fill_gap(holding, {index, own, slot, map.node_in(segment, slot).value()}, 1);
+    }
+    const auto is_silent = [&](NodeId node) { return node == silent; };
+    for (const Gap& gap : choose_gaps(map, segment, holding, heard, mend, is_silent)) {
+      EXPECT_TRUE(map.up(gap.node) && gap.node != silent && map.node_in(segment, gap.slot) == gap.node);
+      fill_gap(holding, gap, 1);
+      std::erase_if(slots, [&](const auto& one) { return one.second == gap.slot; });
+      if (!slots.contains(gap.index) || slots[gap.index] != segment.slot_of(gap.index))
+        slots[gap.index] = gap.slot;
+      heard[gap.index] = gap.slot;
+    }
+    std::set<std::uint8_t> claimed;
+    for (const Holder& holder : holding.holders) claimed.insert(holder.slot);
+    std::set<std::uint8_t> stored;
+    for (const auto& [index, slot] : heard) stored.insert(slot);
+    EXPECT_EQ(claimed, stored);
+    EXPECT_EQ(stored.size(), heard.size()) << "one slot counts for two shards";
+    return holding;
+  }
+
   ClusterMap map;
   format::SegmentRef segment;
   Holding found;
@@ -77,6 +123,20 @@ TEST(Gaps, TheMarginComesBackWithTheFewestShardsOnDistinctLiveNodes) {
       ASSERT_EQ(gap.slot, given.segment.slot_of(gap.index));
   }
   EXPECT_GT(on_spares, 500);
+}
+
+// With three of twelve dead, the margin needs every one of the nine.
+TEST(Gaps, SecondSlotsAndANodeThatWasSilentDoNotStandInTheMarginsWay) {
+  std::mt19937_64 random(testing::UnitTest::GetInstance()->random_seed());
+  for (int round = 0; round < 5000 && !HasFailure(); ++round) {
+    const Protection protection{2 + static_cast<std::uint32_t>(random() % 2)};
+    Case given(random, 10 + random() % 7, protection, protection.parity, round % 2 == 0);
+    const NodeId silent = random() % given.map.nodes.size();
+    if (random() % 2 == 0) given.repair(Mend::margin, silent);
+    given.lend_slots(random);
+    if (random() % 2 == 0) given.repair(random() % 2 == 0 ? Mend::margin : Mend::all, silent);
+    EXPECT_TRUE(has_margin(given.repair(random() % 2 == 0 ? Mend::margin : Mend::all))) << round;
+  }
 }
 
 TEST(SpareNodes, TwoNodesWithTwoShardsEachAreNoMarginOfTwo) {
