@@ -15,7 +15,7 @@ if(CAIRN_TESTS)
   cairn_test(sim_catalog_replay cairn-catalog-sim --first 400 --seeds 12 --threads 4 --twice)
 
   add_executable(catalog_races_test tests/sim/catalog/races_test.cpp tests/sim/catalog/recovery_test.cpp
-    tests/sim/catalog/old_disks_test.cpp)
+    tests/sim/catalog/old_disks_test.cpp tests/sim/catalog/founding_test.cpp)
   target_link_libraries(catalog_races_test PRIVATE cairn_sim GTest::gtest_main)
   cairn_test(catalog_races catalog_races_test)
 

@@ -15,6 +15,8 @@ struct ArchiveQuestion {
 struct ArchiveState {
   bool unused = false;          ///< It awaits its first cluster.
   Incarnation incarnation = 0;  ///< The highest that has entered its log, or won its verdict.
+  bool awaits_job =
+      false;  ///< This cluster is a job's, and has yet to enter the log. So it has never served.
 };
 
 struct Diagnosis {

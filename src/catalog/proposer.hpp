@@ -99,6 +99,7 @@ class Proposer {
   void choose_first_state();
   bool spread_first_state();
   bool awaits_founder(const Head& head);
+  bool are_last_founders(const Head& head, const Replies& replies) const;
   void count_promises();
 
   Millis replace_after_;

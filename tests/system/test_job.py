@@ -389,12 +389,13 @@ def test_a_job_that_is_cut_off_from_its_archive_is_not_replaced(jobs: Jobs) -> N
     assert list(jobs.versions()) == [1, 2]
 
 
-@pytest.mark.parametrize(("hosts", "victim"), [(6, "c1"), (6, "c4"), (4, "c2")])
-def test_one_of_the_first_hosts_may_die_before_its_node_starts(jobs: Jobs, hosts: int, victim: str) -> None:
+@pytest.mark.parametrize(("hosts", "victims"), [(6, "c1"), (6, "c4"), (4, "c2"), (7, "c1 c5")])
+def test_first_hosts_may_die_before_their_nodes_start(jobs: Jobs, hosts: int, victims: str) -> None:
     job = jobs.start(saves(1), AFTER="go", LATE="c3", **in_slurm(f"c[1-{hosts}]"))
     wait_for("its offer", lambda: len(list(jobs.disk.iterdir())) == hosts - 1)
     time.sleep(1)  # If it has not been heard by then, it is only left out.
-    jobs.signal(signal.SIGSTOP, victim)
+    for victim in victims.split():
+        jobs.signal(signal.SIGSTOP, victim)
     (jobs.dir / "go").touch()
     job.finish()
     jobs.signal(signal.SIGKILL)

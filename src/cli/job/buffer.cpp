@@ -85,7 +85,7 @@ JobBuffer::JobBuffer(Request request, const Signals& signals, std::unique_ptr<Cr
   claim_.nodes_start();
   crew_->start(layout.nodes_of_hosts, config);
   session_.emplace(config.for_clients(), 1);
-  await_service();
+  await_service(config.nodes.size());
   claim_.buffer_serves();
   await_nodes(config.nodes.size());
   if (claim_.follows_loss()) {
@@ -124,16 +124,16 @@ ClusterConfig JobBuffer::configure(const Layout& layout) {
   return config;
 }
 
-void JobBuffer::await_service() {
+void JobBuffer::await_service(std::size_t nodes) {
   Status trouble;
   const auto serves = [&] {
     // To end now would count as a loss, so a signal waits until the buffer can be closed.
     if (signals_.interrupts() > 1) check_stop(signals_.stop());
-    // The catalog is founded on all but one of the first five.
+    // The catalog is founded on a quorum of the first five.
     const Crew::Roll roll = crew_->roll();
-    if (const auto lost =
-            std::ranges::count_if(roll.gone, [](NodeId node) { return node < catalog::first_seats; });
-        lost > 1 && !roll.ended.empty() && roll.ended.begin()->first < catalog::first_seats)
+    const std::size_t seats = std::min(nodes, catalog::first_seats);
+    if (const std::size_t lost = std::ranges::count_if(roll.gone, [=](NodeId node) { return node < seats; });
+        seats - lost < catalog::quorum && !roll.ended.empty() && roll.ended.begin()->first < seats)
       fail(Errc::io, "node {} does not start: {}", roll.ended.begin()->first, roll.ended.begin()->second);
     auto answer = attempt([&] { return session_->ask(query::Health{}, {0ms}).health; });
     if (!answer.ok()) trouble = answer.failure();

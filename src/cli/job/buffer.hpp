@@ -48,7 +48,7 @@ class JobBuffer {
 
   ClusterConfig configure(const Layout& layout);
   void launch_crew();
-  void await_service();
+  void await_service(std::size_t nodes);
   void await_nodes(std::size_t count);
   void await_archive(const std::function<bool()>& is_late);
 

@@ -14,7 +14,7 @@ BareCluster::BareCluster(Simulation& simulation, std::uint32_t count, std::uint3
   }
   set_tenure(0, Tenure::active);
   catalog.ask_archive = [this] {
-    return archive_up ? std::optional(ArchiveState{entered == 0, entered}) : std::nullopt;
+    return archive_up ? std::optional(ArchiveState{entered == 0, entered, entered == 0}) : std::nullopt;
   };
 }
 

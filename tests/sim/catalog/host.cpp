@@ -36,7 +36,8 @@ CatalogHost::CatalogHost(CatalogCluster& cluster, Process& in)
 }
 
 void CatalogHost::start(Owner owner) {
-  running_.emplace(Running{std::move(owner), Proposer(id, cluster_.replace_after, cluster_.sizes)});
+  running_.emplace(
+      Running{std::move(owner), Proposer(id, cluster_.replace_after, cluster_.sizes, 1, cluster_.founding)});
   running_->proposer.set_date(simulation_.now());
   running_->proposer.tick(0ms, running_->owner.members());
   carry_out();

@@ -23,6 +23,7 @@ struct CatalogCluster {
   Simulation& simulation;
   CatalogOracle oracle{simulation};
   catalog::Sizes sizes;
+  catalog::Founding founding = catalog::Founding::by_first;
   Millis replace_after = 600s;
   Millis tick = catalog::timing::tick;
   Millis disk_time{0};              ///< The most that a sync takes.

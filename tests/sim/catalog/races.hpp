@@ -24,6 +24,7 @@ class Races : public testing::Test {
   void start(std::uint32_t count, Sizes sizes = {}) {
     cluster_.emplace(simulation_, count, 1);
     cluster().catalog.sizes = sizes;
+    cluster().catalog.founding = founding;
     cluster().catalog.intercept = [this](const Request& request, const Schedule::Action& deliver) {
       if (!reach[request.from].contains(request.to)) return;
       arrived_.emplace_back(request, deliver);
@@ -94,6 +95,7 @@ class Races : public testing::Test {
   const CatalogDisk& disk(NodeId id) { return cluster()[id].host.disk(); }
   bool has(NodeId id, const std::string& key) { return disk(id).records->contains(key); }
 
+  Founding founding = Founding::by_first;
   std::map<NodeId, Nodes> reach;  ///< Whom each node's calls arrive at.
   Filter held;                    ///< Such requests wait for `deliver`.
 
