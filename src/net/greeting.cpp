@@ -1,7 +1,5 @@
 #include "net/greeting.hpp"
 
-#include <cstring>
-
 #include "base/threads.hpp"
 #include "net/connection.hpp"
 #include "net/tcp.hpp"
@@ -31,8 +29,7 @@ class Greeter final : public Connection {
     dialing_ = dial(*loop(), address_, Dscp().control, [this](Result<std::unique_ptr<Stream>> stream) {
       const auto self = shared_from_this();
       dialing_.reset();
-      if (!stream.ok() && stream.failure().message.find(std::strerror(ECONNREFUSED)) != std::string::npos)
-        greetings_.closed.insert(address_);
+      if (stream.code() == Errc::not_found) greetings_.closed.insert(address_);
       stream.ok() ? attach(std::move(stream.value())) : close(stream.failure());
     });
   }

@@ -14,7 +14,8 @@ constexpr std::uint8_t code_point(Dscp dscp, Traffic traffic) {
 
 /// Looks up the name in the background, and tries its addresses in turn. Call it on the loop's thread,
 /// where `done` runs later. Dropping the result, on that thread too, gives up without calling `done`.
-/// `from` is one of this host's addresses, or empty.
+/// `from` is one of this host's addresses, or empty. It fails with NotFound if the host says that nothing
+/// listens there, and otherwise with Unavailable.
 [[nodiscard]] std::shared_ptr<void> dial(Loop& loop, const Address& address, std::uint8_t point,
                                          Callback<std::unique_ptr<Stream>> done,
                                          const std::string& from = {});

@@ -2,7 +2,6 @@
 
 #include <netdb.h>
 
-#include <cstring>
 #include <ranges>
 #include <semaphore>
 
@@ -78,8 +77,7 @@ std::vector<std::string> usual_addresses(const std::vector<OwnAddress>& own) {
 
 /// Whether the job's process is gone, as its host says, or another has its port.
 bool proves_death(const Status& failure) {
-  return failure.code == Errc::refused ||
-         failure.message.find(std::strerror(ECONNREFUSED)) != std::string::npos;
+  return failure.code == Errc::not_found || failure.code == Errc::refused;
 }
 
 class Agent {
@@ -92,7 +90,8 @@ class Agent {
         network_(invitation_.secret, 1, invitation_.tls),
         leader_(network_.connect(invitation_.leader,
                                  {.on_notice = [this](const net::Incoming&) { news_.release(); },
-                                  .on_broken = [this](const Status&) { news_.release(); }})) {
+                                  .on_broken = [this](const Status&) { news_.release(); },
+                                  .tells_closed_port = true})) {
     state_.archive = invitation_.archive;
     if (const auto made = attempt([this] { make_offer(); }); !made.ok())
       state_.offer.trouble = made.failure().message;

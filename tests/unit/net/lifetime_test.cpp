@@ -19,6 +19,9 @@ TEST_F(Lifetime, AChannelReconnectsToARestartedServer) {
   EXPECT_EQ(broken.take().code, Errc::unavailable);
   got.respond(Outgoing{keep, "after the network's end"});
   expect_failure(ask(*channel, {echo}), Errc::unavailable, "Connection refused");
+  Network asker(secret, 1);
+  expect_failure(ask(*asker.connect(address, {.tells_closed_port = true}), {echo}), Errc::not_found,
+                 "refused");
 
   Network restarted(secret, 1);
   restarted.listen(address, server_hooks());
