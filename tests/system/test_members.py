@@ -79,7 +79,7 @@ def survives(cluster: Cluster) -> str:
 def other_address(cluster: Cluster, node: int) -> str:
     """The ports of that node, on a loopback address of their own."""
     address = next(entry["address"] for entry in cluster.json("status")["nodes"] if entry["node"] == node)
-    return str(address).replace("127.0.0.1", f"127.0.1.{node + 1}")
+    return f"127.0.1.{node + 1}:{address.rpartition(':')[2]}"
 
 
 def restart_with(cluster: Cluster, extra: Callable[[int], str]) -> None:
