@@ -110,8 +110,9 @@ std::vector<std::size_t> Flight::spares_for(const Map& map, std::uint32_t shard)
 }
 
 bool Flight::has_sound_spare(const Map& map, std::uint32_t shard) const {
-  return std::ranges::any_of(spares_for(map, shard),
-                             [&](std::size_t place) { return !is_broken(map, places_[place]); });
+  return std::ranges::any_of(spares_for(map, shard), [&](std::size_t place) {
+    return !is_broken(map, places_[place]) && !map.slow(places_[place].node);
+  });
 }
 
 std::set<std::uint32_t> Flight::guests_in_way_of(const Map& map, std::uint32_t shard) const {
@@ -124,7 +125,7 @@ std::set<std::uint32_t> Flight::guests_in_way_of(const Map& map, std::uint32_t s
     commit::Seating freed = seating_;
     freed.seat(spare.slot, std::nullopt);
     const std::optional<NodeId> holder = map.node_in(segment_, own.slot);
-    if (holder && (holder != own.node || !is_broken(map, own)) &&
+    if (holder && (holder != own.node || !is_broken(map, own)) && !map.slow(*holder) &&
         map.write_weight(*holder) == commit::Weight::full && freed.admits(map, spare.slot, shard))
       guests.insert(guest);
   }

@@ -116,7 +116,9 @@ class NodeSessions {
   void choose_nodes();
   void relieve_coordinator() { map_.busy_coordinator = true; }
   /// Call it before room is granted.
-  void weigh_nodes(const Demand& demand) { thrift_.weigh(demand, shape(), map_); }
+  void weigh_nodes(const Demand& demand) {
+    thrift_.weigh(demand, shape(), map_, [this](NodeId node) { return facts(node).disk_waits; });
+  }
   /// Passes on every ruling that has news or answers a heartbeat.
   void send(ReplyGate& outbox, bool serving, const std::string& halted, Holdup holdup, Millis now);
 
@@ -129,6 +131,8 @@ class NodeSessions {
     Millis unheeded{0};
     Millis heard{0};
     Signs signs;
+    Millis late{0};     ///< How late a batch has lately been, beyond what its signs explain,
+    Millis late_at{0};  ///< and when.
     Millis last_up{0};
     Millis last_unhindered{0};  ///< When none of its puts waited for an eviction.
     NodeFacts facts;
@@ -143,6 +147,7 @@ class NodeSessions {
   std::uint64_t shape() const { return map_.stamp.serial + upheavals_ + resizings_; }
   void refresh(NodeId node);
   void compare_clocks();
+  Millis own_links_delay(Millis now) const;
   void set_nodes_aside();
   void avoid_nodes();
   LiveFacts live_facts() const;

@@ -21,6 +21,8 @@ constexpr double about_half = 0.58;
 // A step takes time for each node only when the demand has changed by one such part of the limit.
 constexpr double fill_steps = 256;
 
+enum class Pace : std::uint8_t { down, hung, slow, usual };
+
 /// The data that domains of these sizes can hold, in units of one node's room.
 double data_room(std::vector<std::uint32_t> sizes, Protection protection) {
   std::erase(sizes, 0);
@@ -56,7 +58,8 @@ void Thrift::measure(const ClusterMap& map) {
   allowed_waste_ = saves ? slack_with_spares : slack;
 }
 
-void Thrift::weigh(const Demand& demand, std::uint64_t shape, ClusterMap& map) {
+void Thrift::weigh(const Demand& demand, std::uint64_t shape, ClusterMap& map,
+                   const std::function<bool(NodeId)>& waits) {
   const auto part = [&](std::uint64_t bytes) {
     return static_cast<double>(bytes) / static_cast<double>(std::max<std::uint64_t>(demand.limit, 1));
   };
@@ -72,15 +75,28 @@ void Thrift::weigh(const Demand& demand, std::uint64_t shape, ClusterMap& map) {
   // tight buffer, so that waste leaves half as much for the time before.
   const bool waste_goes_on = map.protection().margin() > 1 && map.down_nodes().size() > Protection::left_out;
   const double pressure = waste_goes_on ? std::min(2 * fill, 1.0) : fill;
-  const bool tight = pressure * std::max(detours_waste, highest_cost_ / 2) > slack;
+  // Its stripes also keep their spares, and so go around the first one until then, whether it is needed or
+  // not.
+  const auto is_missed = [&](NodeId id) { return fill * costs_[id] > slack; };
+  const bool tight = pressure * std::max(detours_waste, highest_cost_ / 2) > slack ||
+                     (map.protection().margin() > 1 && std::ranges::any_of(map.down_nodes(), is_missed));
   bool changed = std::exchange(map.tight, tight) != tight;
   // Those that are gone around add up, so they are needed one at a time. Any other may be next.
+  const auto pace_of = [&](NodeId id) {
+    if (!map.up(id)) return Pace::down;
+    return !map.slow(id) ? Pace::usual : waits(id) ? Pace::hung : Pace::slow;
+  };
   double lost = 0;
-  for (const bool absent : {true, false}) {
+  std::uint32_t left_out = 0;
+  for (const Pace pace : {Pace::down, Pace::hung, Pace::slow, Pace::usual}) {
     for (NodeId id = 0; id < map.nodes.size(); ++id) {
-      if ((map.slow(id) || !map.up(id)) != absent) continue;
-      const bool needed = pressure * (lost + costs_[id]) > allowed_waste_;
-      if (absent && !needed) lost += costs_[id];
+      if (pace_of(id) != pace) continue;
+      // Writers wait for the needed nodes that a stripe cannot leave out, and would gain no room by a hung
+      // one.
+      const bool needed = pressure * (lost + costs_[id]) > allowed_waste_ &&
+                          (pace != Pace::hung || left_out < Protection::left_out);
+      if (pace != Pace::usual && !needed) lost += costs_[id];
+      if (pace <= Pace::hung && needed && costs_[id] > 0) ++left_out;
       changed |= std::exchange(map.nodes[id].needed, needed) != needed;
     }
   }

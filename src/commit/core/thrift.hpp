@@ -15,8 +15,11 @@ struct Demand {
 
 class Thrift {
  public:
-  /// Sets the map's `tight`, and each node's `needed`. `shape` must differ whenever its nodes do.
-  void weigh(const Demand& demand, std::uint64_t shape, ClusterMap& map);
+  /// Sets the map's `tight`, and each node's `needed`. `shape` must differ whenever its nodes do, or those
+  /// whose disk `waits`.
+  void weigh(
+      const Demand& demand, std::uint64_t shape, ClusterMap& map,
+      const std::function<bool(NodeId)>& waits = [](NodeId) { return false; });
 
  private:
   void measure(const ClusterMap& map);

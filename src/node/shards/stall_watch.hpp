@@ -17,6 +17,8 @@ class StallWatch {
 
   /// Returns what answers the call. If the call may need a disk, the watch may answer it first.
   net::Respond watch(std::uint16_t type, net::Respond respond);
+  /// See NodeFacts for these two.
+  bool waits() const { return waits_; }
   bool stalled() const { return stalled_; }
   bool set_aside() const { return set_aside_; }
   /// Call it every Watches::period. It needs no other thread, and never waits for a disk.
@@ -27,6 +29,7 @@ class StallWatch {
   std::vector<std::shared_ptr<net::Respond>> overdue_calls();
 
   Resources& node_;
+  std::atomic<bool> waits_ = false;
   std::atomic<bool> stalled_ = false;
   std::atomic<bool> set_aside_ = false;
   std::mutex mutex_;

@@ -52,6 +52,7 @@ class Checkpoint {
       flights_.emplace_back(map, format::SegmentRef{id, 4 * MiB, placer.place(map, id, 4 * MiB).value()},
                             now());
     }
+    if (on_placed) on_placed();
     for (; !flights_.empty() && clock_ < 120s; clock_ += model_step) {
       for (auto flight = flights_.begin(); flight != flights_.end();)
         flight = advance(*flight) ? flights_.erase(flight) : std::next(flight);
@@ -65,6 +66,7 @@ class Checkpoint {
   commit::ClusterMap map;
   std::vector<Node> nodes;
   bool shuffled = false;  ///< Each node serves the ranks in another order.
+  std::function<void()> on_placed;
   int detours = 0;
   int repeats = 0;
   int left_out = 0;
@@ -259,6 +261,20 @@ TEST(Flights, ThreeOfTwelveNodesThatHangCostNoSecondPlacement) {
     for (const NodeId node : {0, 1, 2}) checkpoint.nodes[node].state = Condition::hung;
     checkpoint.run(12);
     EXPECT_EQ(checkpoint.placed_anew, 0) << seed;
+  }
+}
+
+// They ask for shards, and answer pulses. One is needed, and so keeps its shards.
+TEST(Flights, NodesThatAreCalledSlowAreNotAwaitedAsSparesOrHomes) {
+  for (std::uint64_t seed = 0; seed < 20; ++seed) {
+    Checkpoint checkpoint(seed, 12, 1);
+    const Millis healthy = Checkpoint(seed, 12, 1).run(32);
+    for (const NodeId node : {1, 2, 4}) checkpoint.nodes[node].slowness = 100'000;
+    checkpoint.on_placed = [&] {
+      for (const NodeId node : {1, 2, 4}) checkpoint.map.nodes[node].slow.disk = true;
+      checkpoint.map.nodes[2].needed = true;
+    };
+    EXPECT_LE(checkpoint.run(32).count(), 2 * healthy.count()) << seed;
   }
 }
 

@@ -59,6 +59,29 @@ TEST_F(BusyNodes, StayInTouchWithABusyCoordinator) {
   EXPECT_FALSE(relays[3].in_touch());
 }
 
+// The batches of `late` nodes take 300 ms longer, once.
+bool stays_up_after_delays_of(const std::set<NodeId>& late, Millis later) {
+  Rig rig;
+  rig.pass(200ms);
+  rig.dead = late;
+  rig.pass(300ms);
+  rig.dead = {};
+  rig.pass(later);
+  rig.coordinator->note(3, {.deaf = true});
+  rig.dead = {3};
+  rig.pass(2s);
+  const bool up = rig.relays[0].map().up(3);
+  rig.pass(1s);
+  EXPECT_FALSE(rig.relays[0].map().up(3));
+  return up;
+}
+
+TEST(SlowCoordinator, DoubtsItsOwnLinkWhileMostNodesAreLate) {
+  EXPECT_TRUE(stays_up_after_delays_of({1, 2}, 100ms));
+  EXPECT_FALSE(stays_up_after_delays_of({3}, 100ms));
+  EXPECT_FALSE(stays_up_after_delays_of({1, 2}, 6s));
+}
+
 TEST(NewTerm, CountsTheLeaseFromItsPredecessorsDeathButNotFromAnOutagesStart) {
   for (const auto& [nodes, due] : {std::pair{6U, 9500ms}, {250U, 8500ms}, {1000U, 8000ms}}) {
     const Membership members(nodes);
