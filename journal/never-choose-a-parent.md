@@ -164,4 +164,6 @@ The user's next restore, restart or save of that run delivers the notes first, s
 | A hidden restore, then another job's save, then a branch | It could, but the store forgets folders at each save, or a solver that takes turns between two would be refused |
 | `--archive` under another home, or beside a running program | It could, with a stamp or a look in each stall. This is a limit, and no proof |
 
-By reading: a home that the save can read and not write delivers a note at each save, which is then refused until the note is removed.
+**Delivery was not idempotent,** as a tester (a model) showed. A home that the save could not write had every later save refused, and in 2 of 6 saves of 24 ranks a late rank delivered a note again after the version had opened.
+Dates would need the hosts' clocks to agree. So each note has a random ID, and the store remembers the last 1,024 in entries of the kind that it has for readers.
+Notes of another archive's run of the same name cost each rank a request apiece at each save. A list beside them now says which the last cluster did not know.

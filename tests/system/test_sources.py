@@ -189,6 +189,23 @@ def test_a_restore_from_the_archive_that_may_be_partial_blesses_no_save(shared: 
     launch(0, "save", "next", "--job", "second", "--step", 3, "--history", "trust")
 
 
+@pytest.mark.parametrize("flags", ["", "--per rank --job one --ranks 2"])
+def test_a_note_counts_once(shared: Cluster, run: str, tmp_path: Path, flags: str) -> None:
+    """It may be delivered again by a late rank, or from a home that cannot be written."""
+    def by_all(command: str) -> str:
+        ranks = f"{command} 1 {flags} --rank 1 & {command} 0 {flags} --rank 0; wait $!"
+        return ranks if flags else f"{command} 0"
+
+    for rank in "01":
+        write(tmp_path / rank, {"x": b"x"})
+    first, *later = (by_all(f"cairn save {run} next --step {step}") for step in (1, 2, 3, 4))
+    restore = by_all(f"cairn restore {run} 1 --archive {shared.dir}/cluster.toml")
+    text = "; ".join([f"cd {tmp_path}", first, f"cairn persist {run} 1", restore, "cp -r home kept",
+                      *(f"cp -rT kept home; {save}" for save in later)])
+    script(shared, tmp_path, text, XDG_STATE_HOME=f"{tmp_path}/home")
+    assert [entry["parent"] for entry in shared.json("ls", run)] == [None, 1, 2, 3]
+
+
 def test_a_restore_that_can_leave_no_note_changes_nothing(shared: Cluster, run: str, tmp_path: Path) -> None:
     shared.run("save", run, 1, write(tmp_path / "state", {"x": b"x"}))
     shared.run("persist", run, 1)
@@ -207,12 +224,14 @@ def test_a_restore_with_a_readers_credential_is_a_source(shared: Cluster, run: s
     assert "versions 1 and 2" in script(shared, tmp_path, text, REFUSED).err
 
 
-def test_a_restore_between_two_jobs_is_a_source(tmp_path: Path) -> None:
+def test_a_restore_between_two_jobs_is_a_source(shared: Cluster, run: str, tmp_path: Path) -> None:
+    """Another cluster's run of the same name neither counts its note nor spoils it."""
     with jobs_in(tmp_path) as jobs:
         write(tmp_path / "state", {"x": b"x"})
-        save = "cairn job --archive archive --interface lo --timeout 3m -- cairn save sim next state"
-        old = "cairn restore sim 1 input --archive archive"
-        (tmp_path / "script").write_text(f"{save}; {save}; {old}; {save}")
+        save = f"cairn job --archive archive --interface lo --timeout 3m -- cairn save {run} next state"
+        old = f"cairn restore {run} 1 input --archive archive"
+        other = f"cairn save {run} next state --config {shared.dir}/client.toml --job other"
+        (tmp_path / "script").write_text(f"{save}; {save}; {old}; {other}; {other}; {save}")
         assert "versions 1 and 2" in jobs.spawn("bash", "-e", "script").finish(REFUSED).err
 
 

@@ -50,9 +50,36 @@ bool is_restart_point(Context& context, const commit::Record& record) {
   return point.ok() && !point.value().empty() && point.value().front().txn == record.txn;
 }
 
+/// The notes whose versions the last cluster did not know, so that its ranks need not ask again.
+struct Foreign {
+  std::string cluster;
+  std::set<std::string> notes;
+};
+
+enum class Fate : std::uint8_t { done, foreign, unheard };
+
+Fate deliver(Context& context, const std::string& run, const fs::path& file) {
+  auto note = attempt([&] { return serial::decode<RestoreNote>(read_file(file)); });
+  if (!note.ok()) return Fate::done;  // By another rank.
+  auto& [read, is_whole] = note.value();
+  const auto known = context.ask(query::ByTxn{read.txn}).records;
+  if (known.empty()) return Fate::foreign;
+  // A deleted run has another name.
+  if (known.front().run == run) {
+    if (!is_whole && is_restart_point(context, known.front())) read.as = query::ReadAs::look;
+    if (context.ask(read).runs.empty()) return Fate::unheard;
+    read.txn = TxnId::none;
+    read.note = ~read.note;
+    if (!is_whole) context.ask(read);
+  }
+  discard(file);
+  return Fate::done;
+}
+
 }  // namespace
 
-fs::path leave_note(const RestoreNote& note) try {
+fs::path leave_note(RestoreNote note) try {
+  note.read.note = random_u64();
   const fs::path folder = folder_of(note.read.run);
   create_private_folder(folder);
   for (auto notes = notes_in(folder); notes.size() >= most_notes; notes.erase(notes.begin()))
@@ -69,22 +96,21 @@ fs::path leave_note(const RestoreNote& note) try {
 }
 
 void deliver_notes(Context& context, const std::string& run) {
-  for (const fs::path& file : notes_in(folder_of(run))) {
-    // Another rank may have delivered it meanwhile.
-    auto note = attempt([&] { return serial::decode<RestoreNote>(read_file(file)); });
-    if (!note.ok()) continue;
-    query::DidRead& read = note.value().read;
-    const auto known = context.ask(query::ByTxn{read.txn}).records;
-    if (known.empty()) continue;
-    const bool is_whole = note.value().is_whole;
-    // A deleted run has another name.
-    if (known.front().run == run && (is_whole || !is_restart_point(context, known.front()))) {
-      if (context.ask(read).runs.empty()) return;
-      read.txn = TxnId::none;
-      if (!is_whole) context.ask(read);
-    }
-    discard(file);
+  const fs::path folder = folder_of(run);
+  const std::set<fs::path> notes = notes_in(folder);
+  if (notes.empty()) return;
+  const fs::path list = folder / "foreign.list";
+  auto listed = attempt([&] { return serial::decode<Foreign>(read_file(list)); });
+  const bool is_own_list = listed.ok() && listed.value().cluster == context.cluster;
+  const Foreign before = is_own_list ? listed.value() : Foreign{context.cluster};
+  Foreign foreign{context.cluster};
+  for (const fs::path& file : notes) {
+    const Fate fate = before.notes.contains(file.filename()) ? Fate::foreign : deliver(context, run, file);
+    if (fate == Fate::unheard) return;
+    if (fate == Fate::foreign) foreign.notes.insert(file.filename());
   }
+  if (foreign.notes != before.notes && !context.cluster.empty())
+    (void)attempt([&] { write_file_durably(list, serial::encode(foreign)); });
 }
 
 }  // namespace cairn::client

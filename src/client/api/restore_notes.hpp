@@ -14,9 +14,9 @@ struct RestoreNote {
 };
 
 /// Returns its file. Throws Refused if that cannot be written.
-std::filesystem::path leave_note(const RestoreNote& note);
+std::filesystem::path leave_note(RestoreNote note);
 
-/// Tells the cluster of the run's notes, and deletes them. Those of another cluster's versions stay.
+/// Tells the cluster of the run's notes, and deletes them if it may. Those of other clusters' versions stay.
 void deliver_notes(Context& context, const std::string& run);
 
 }  // namespace cairn::client

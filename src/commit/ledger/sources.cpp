@@ -128,6 +128,15 @@ std::optional<bool> count_rank(Ledger& ledger, const query::DidRead& read) {
   return true;
 }
 
+/// Many ranks may deliver one note, and any number of saves if it cannot be deleted. It is remembered as a
+/// process that may only read, and has read nothing.
+void note_read_once(Ledger& ledger, query::DidRead read, const std::string& user) {
+  const Reads heard{.origin = fmt::format("process of note {:016x}", std::exchange(read.note, 0))};
+  if (ledger.run(read.run).reads.contains(heard.key())) return;
+  note_read(ledger, read, user);
+  replace(ledger, read.run, {}, heard);
+}
+
 void set_voided(Ledger& ledger, std::optional<std::uint64_t> order) {
   ClusterRecord cluster = ledger.cluster();
   if (std::exchange(cluster.sources_voided, order) != order) ledger.save(cluster);
@@ -225,6 +234,7 @@ void note_use(Ledger& ledger, const std::string& name, const std::string& origin
 
 void note_read(Ledger& ledger, const query::DidRead& read, const std::string& user) {
   using enum query::ReadAs;
+  if (read.note != 0) return note_read_once(ledger, read, user);
   if (read.as == look) return note_use(ledger, read.run, read.origin, true);
   const std::optional<bool> whole = read.meeting == 0 ? std::nullopt : count_rank(ledger, read);
   if (read.meeting != 0 && !whole) return;
