@@ -51,6 +51,10 @@ A tester (a model) saw by reading that a prune then takes the other half. Five d
 A rest with no sign joins the next version, which then has other kinds or numbers of files than the first. Two such versions in a row hold a whole checkpoint. What a version needs is fixed as it opens, so a job's first two always spare the one before.
 The price is one more version for programs whose files vary, and `--writers any` for those that checkpoint at every barrier with no pause. The job names that flag.
 
+The first form would have made a drain rule skip nothing of such a program, as each version kept the one before, and a hurried job persist two versions for one. We saw that only later, by reading. So these lists are marked: skipping heeds only the newest version's, and a hurry none. Under a drain rule, the archive may thus have only halves until the job ends.
+
+A tester (a model) found one more: a program whose fourth checkpoint is the first to have a rest, pruned to one version. Only always sparing the one before would keep a whole one, at the price above. It stays, and `--keep-last 2` avoids it. This is a choice, and no proof.
+
 Parts that each give a sign, two barriers or 2 s apart, stay. Their calls are those of whole checkpoints, whose user has asked for just that prune. With m parts it takes up to 2m - 1 versions to hold a whole one, and nothing bounds m.
 
 ## What is left

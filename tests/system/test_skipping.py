@@ -42,6 +42,17 @@ def folders(cluster: Cluster) -> int:
     return len(list(cluster.dir.glob("archive/cairn/data/*")))
 
 
+@pytest.mark.parametrize(("mark", "between"), [("", "committed"), (" ?", "skipped")])
+def test_only_the_newest_keeps_what_it_needs_in_doubt(small: Cluster, mark: str, between: str) -> None:
+    """As under `exec --self-contained`, for a program whose files vary."""
+    small.run("retain", "r", "--drain", "newest")
+    with drain_held(small):
+        save(small, 1)
+        for version in range(2, 6):
+            put(small, "r", version, SIZE, "--attr", f"cairn.needs={version - 1}-{version - 1}{mark}")
+        await_fates(small, "committed", between, between, "committed", "committed")
+
+
 def test_superseded_versions_are_skipped_and_the_one_before_the_newest_stays(small: Cluster) -> None:
     small.run("retain", "r", "--drain", "newest")
     with drain_held(small):

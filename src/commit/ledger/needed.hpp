@@ -8,5 +8,7 @@ namespace cairn::commit {
 /// prune's report.
 std::map<VersionId, std::string> needed_by(const Ledger& ledger, const Ledger::Run& run,
                                            const std::set<VersionId>& kept);
+/// Whether its own list has the `in_doubt_mark`.
+bool needs_only_in_doubt(const Record& record);
 
 }  // namespace cairn::commit

@@ -46,7 +46,9 @@ void spare_needed(const Ledger& ledger, const Ledger::Run& run, Superseded& foun
     const std::ranges::subrange later(run.readable.upper_bound(*found.versions.begin()), run.readable.end());
     for (const auto& [version, txn] : std::views::reverse(later)) {
       if (version < found.stay_from && found.versions.contains(version)) continue;
-      kept.insert(version);
+      // Each of a chain of doubts would keep the one before, and nothing would be skipped.
+      if (version > found.stay_from || !run.has_needs || !needs_only_in_doubt(ledger.at(txn)))
+        kept.insert(version);
       spare_base(ledger, ledger.at(txn), found.versions);
     }
     count = found.versions.size();

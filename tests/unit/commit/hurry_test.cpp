@@ -25,6 +25,8 @@ std::set<TxnId> deferred_for_last(const Attributes& attributes) {
 TEST(Hurry, ARestartPointPassesNoVersionWhoseFilesItNeeds) {
   EXPECT_THAT(deferred_for_last({}), ElementsAre(txn_of(1), txn_of(2), txn_of(3)));
   EXPECT_THAT(deferred_for_last({{needs_attribute, encode_needs({2})}}), ElementsAre(txn_of(1), txn_of(3)));
+  EXPECT_THAT(deferred_for_last({{needs_attribute, encode_needs({2}).append(in_doubt_mark)}}),
+              ElementsAre(txn_of(1), txn_of(2), txn_of(3)));
 }
 
 }  // namespace
