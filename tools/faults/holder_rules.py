@@ -94,9 +94,7 @@ def no_loss_is_silent(facts: Holders) -> Findings:
 
 
 def persisted_outlives_holders(facts: Holders) -> Findings:
-    """The load is not the job's command, so only what committed before that ended is owed by a clean exit."""
-    owed = {txn: facts.clean[holder_of(txn)] for txn, call in facts.acknowledged.items()
-            if holder_of(txn) in facts.clean and facts.before(call, facts.clean[holder_of(txn)])}
+    owed = {txn: facts.clean[holder_of(txn)] for txn in facts.committed if holder_of(txn) in facts.clean}
     for listing in facts.listings:
         for txn in facts.missing(listing, {**owed, **facts.persisted}):
             yield f"{txn} had been persisted, or its job had ended cleanly", listing

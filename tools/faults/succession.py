@@ -6,6 +6,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 from argparse import Namespace
 from collections.abc import Iterator
@@ -141,6 +142,10 @@ class Succession:
             if end == "kill-closing":
                 time.sleep(self.random.uniform(0, self.random.choice([0.4, 3])))
                 self.cut_power(holder)
+            # The load is not the job's command, and goes on. A slow archive would never catch up with it.
+            with contextlib.suppress(subprocess.TimeoutExpired):
+                holder.started[0].wait(10)
+            self.set_rate(0)
             holder.await_exit()
             time.sleep(self.random.uniform(0, 2) if end == "kill" else 0)
         else:
