@@ -134,7 +134,7 @@ class Nemesis:
         other = self.cluster.members[self.cluster.members.index(node) - 3]
         self.cluster.kill(node, other)
         if kind == "wipe-two":
-            for file in self.cluster.node_dir(other).rglob("*.shards"):
+            for file in self.cluster.node_dir(other).glob("shards/*-*-*.s*"):  # Staged ones too.
                 file.unlink()
             self.wipe(node)
         time.sleep(seconds)

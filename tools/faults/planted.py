@@ -26,44 +26,52 @@ class Bug:
 
 BUGS = {
     "P1": Bug("repair counts a missing shard as held",
-              [("client/segments/survey.cpp", "if ((in_place >> index & 1) != 0) nodes", "nodes")],
-              "--faults 4 --kinds wipe", "acknowledged_is_read_at_the_end"),
+              [("client/segments/survey.cpp", "for (const std::uint32_t place : found.value().held)",
+                "for (std::uint32_t place = 0; place < question.subjects.size(); ++place)")],
+              "run --faults 4 --kinds wipe", "acknowledged_is_read_at_the_end"),
     "prune": Bug("a sweep forgets what kept versions borrow",
                  [("commit/prune/sweep_plan.cpp",
                    "Patch patch = patch_of(ledger, record);", "Patch patch;")],
-                 "--faults 8 --kinds kill wipe", "absence_is_true"),
+                 "run --faults 8 --kinds kill wipe", "absence_is_true"),
     "sweep": Bug("a sweep leaves rank 1's packs, and nothing searches for strays",
                  [("node/tasks/sweep.cpp", "task.portion.covers(pack)",
                    "task.portion.covers(pack) && pack.rank != 1"),
                   ("commit/coordinator.cpp", "strays_.advance();", "")],
-                 "--faults 3 --kinds kill", "archive_holds_just_what_is_needed"),
+                 "run --faults 3 --kinds kill", "archive_holds_just_what_is_needed"),
     "P2": Bug("opening an aborted ID gives the newest version",
               [("commit/ledger/lookups.cpp", "if (latest.state == State::lost) raise(latest.ending);",
                 "if (latest.state == State::aborted && !run.readable.empty())"
                 " return found(run.readable.rbegin()->second);")],
-              "--faults 4 --kinds kill", "exact_bytes"),
+              "run --faults 4 --kinds kill", "exact_bytes"),
     "P3": Bug("a version commits without waiting for lower ones",
               [("commit/repair/decision.cpp",
                 "state.ledger.run(version.record.run).open.begin()->second == txn;",
                 "true;"),
                ("commit/versions/open_versions.cpp", "require(run.readable.empty() ||", "require(true ||")],
-              "--faults 3 --kinds kill", "visible_in_order"),
+              "run --faults 3 --kinds kill", "visible_in_order"),
     "P4": Bug("nodes may evict what is only committed, and room ignores it",
               [("commit/core/state.cpp", " || record->state == State::committed)", ")"),
                ("commit/core/state.cpp", "record->state == State::persisted ||", "record->readable() ||"),
                ("commit/room/room.cpp", "state.ledger.unpersisted_totals().footprint};", "0};"),
                ("commit/room/room.cpp", "unevenness_beyond(state.roster, room.used());", "0;")],
-              "--faults 5 --kinds kill", "acknowledged_is_read_at_the_end"),
+              "run --faults 5 --kinds kill", "acknowledged_is_read_at_the_end"),
     "P5": Bug("the deadline never fires",
               [("commit/versions/open_versions.cpp", "version.ranks.pass(elapsed);", "")],
-              "--faults 4 --kinds kill", "every_call_ends"),
+              "run --faults 4 --kinds kill", "every_call_ends"),
     "P6": Bug("the coordinator answers without confirming its term",
               [("commit/core/reply_gate.cpp",
                 "answers_.push_back({begun_ + 1,", "answers_.push_back({done_,")],
-              "--faults 14 --kinds pause isolate cut-from-nodes", "newest_never_goes_back"),
+              "run --faults 14 --kinds pause isolate cut-from-nodes", "newest_never_goes_back"),
     "catalog": Bug("any three members elect, steady or not",
                    [("catalog/election.cpp", "if (reply.steady && reply", "if (reply")],
-                   "--faults 3 --nodes 5 --kinds outvote", "one_bad_disk_needs_no_recovery"),
+                   "run --faults 3 --nodes 5 --kinds outvote", "one_bad_disk_needs_no_recovery"),
+    "loss": Bug("a job goes on after a loss, and says nothing",
+                [("cli/job/claim.cpp", "if (terms.accepts_loss) return tell(news);", "return;")],
+                "chain --faults 10", "no_loss_is_silent"),
+    "holder": Bug("a job does not ask whether the last one lives",
+                  [("cli/job/claim.cpp",
+                    "node::demand_holder_is_gone(last, {}, terms.even_if_paused, patience.stop);", "")],
+                  "chain --faults 10", "a_live_holder_is_not_replaced"),
 }
 
 
@@ -96,8 +104,8 @@ def build(edits: list[Edit], copy: Path, programs: list[str]) -> None:
 
 def is_caught(promise: str, folder: Path, seed: int) -> bool:
     bug = BUGS[promise]
-    flags = ["--seed", str(seed), "--dir", str(folder), *bug.flags.split()]
-    output = subprocess.run([sys.executable, "-m", "tools.faults", "run", *flags], cwd=ROOT, text=True,
+    flags = [*bug.flags.split(), "--seed", str(seed), "--dir", str(folder)]
+    output = subprocess.run([sys.executable, "-m", "tools.faults", *flags], cwd=ROOT, text=True,
                             env={**environ, "CAIRN_BUILD": str(folder)}, stdout=subprocess.PIPE).stdout
     print(output, file=sys.stderr)
     caught = bug.caught_by in output
