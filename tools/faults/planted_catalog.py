@@ -85,7 +85,7 @@ RULES = RECOVERY_RULES | {
     "no-note-may-be-higher": Rule([(ELECTION, "state.note.stamp > head.stamp || ", "")],
                                   "ANoteKeepsAnOldSetOfMembersFromElecting"),
     "ask-the-archive": Rule(
-        [(PROPOSER, "archive_ ? archive_->incarnation <= head.incarnation() : !in_doubt", "true")],
+        [(PROPOSER, "const bool current =", "const bool current = true ? true :")],
         "NodesThatMissedARecoveryAndOneOldDiskElectNobody"),
     "wait-for-the-archive": Rule(
         [(PROPOSER, ": !in_doubt", ": true"),
