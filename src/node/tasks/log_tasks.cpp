@@ -57,11 +57,12 @@ Status no_entry() {
 }
 
 /// For a log that ends with another cluster's entry. A wrong url is no reason to halt, so that throws
-/// Refused.
+/// Refused. A wrong mount may go while its owner is looked up, so the sign of a successor must `still_show`.
 commit::TaskResult superseded(archive::Archive& archive, const commit::PublishTask& task,
-                              const archive::Patience& patience) {
+                              const archive::Patience& patience, const std::function<bool()>& still_show) {
   if (owner_of_log(archive, {task.incarnation, task.payload.founding}, patience) == LogOwner::other)
     raise(no_entry());
+  if (!still_show()) fail(Errc::unavailable, "the archive changed while its log was read");
   return {.superseded = true};
 }
 
@@ -197,12 +198,16 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
       std::async([&] { return task.appends && !archive.get(archive::log_name(task.position), patience); });
   std::future<std::vector<TxnId>> unwhole;
   if (!task.drained.empty()) unwhole = std::async(find_unwhole);
-  const archive::Incarnations listed = archive::list_incarnations(archive, patience);
-  if (listed.with_head() > task.incarnation) return superseded(archive, task, patience);
+  const auto list = [&] { return archive::list_incarnations(archive, patience); };
+  const archive::Incarnations listed = list();
+  if (listed.with_head() > task.incarnation)
+    return superseded(archive, task, patience, [&] { return list().with_head() > task.incarnation; });
   // One that has won holds the archive before it has entered the log.
-  if (!task.appends && listed.reserved > task.incarnation &&
-      archive::settle_recoveries(archive, task.incarnation, 0, false, patience) > task.incarnation)
-    return superseded(archive, task, patience);
+  const auto one_has_won = [&] {
+    return archive::settle_recoveries(archive, task.incarnation, 0, false, patience) > task.incarnation;
+  };
+  if (!task.appends && listed.reserved > task.incarnation && one_has_won())
+    return superseded(archive, task, patience, one_has_won);
   const archive::NumberedEntry latest = latest_entry(archive, listed, head.get(), task, patience);
   commit::TaskResult result{.position = task.position};
   if (latest.entry.incarnation == 0) {
@@ -218,7 +223,13 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     if (task.takes_older && !ours && latest.entry.incarnation < task.incarnation)
       demand_backup(archive, task.payload, patience);
     if (!older && !ours) {
-      if (latest.entry.incarnation >= task.incarnation) return superseded(archive, task, patience);
+      if (latest.entry.incarnation >= task.incarnation) {
+        return superseded(archive, task, patience, [&] {
+          const auto now =
+              latest_entry(archive, list(), expected_head(archive, task, patience), task, patience);
+          return now.entry.incarnation >= task.incarnation && !is_ours(now.entry, task);
+        });
+      }
       // The cluster may have gone back from such a copy's versions, and have logged fewer since.
       if (!task.takes_older) return {.status = no_entry(), .behind = true};
       // The gap keeps readers from those versions until the catalog's have replaced them.
@@ -286,7 +297,7 @@ commit::TaskResult publish(archive::Archive& archive, const commit::PublishTask&
     }
   }
   if (result.superseded) return result;
-  auto listing = attempt([&] { return archive::list_incarnations(archive, patience); });
+  auto listing = attempt(list);
   // The records' copies go beside the head, unless the archive may be so full that they would take its room.
   const bool beside = listing.ok() && listing.value().reserved <= task.incarnation &&
                       task.drained.size() == task.payload.records.size();

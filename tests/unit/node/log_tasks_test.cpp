@@ -271,5 +271,23 @@ TEST_F(Publishing, AnotherClustersArchiveOrAnEmptyOneIsLeftAlone) {
   EXPECT_THAT(store.list("", {}), testing::IsEmpty());
 }
 
+TEST_F(Publishing, AnotherClustersArchiveThatGoesWhileItIsReadHaltsNothing) {
+  MemoryArchive empty;
+  for (const MemoryArchive* next : {&store, &empty}) {
+    for (const Incarnation theirs : {1, 2}) {
+      for (std::size_t looks = 0;; ++looks) {
+        MemoryArchive mount;
+        archive::initialise_log(mount, {});
+        const commit::LogPayload strangers{.founding = 999, .ancestors = commit::Ancestors()};
+        archive::append_log(mount, 1, {theirs, commit::encode_stored(strangers)}, {});
+        mount.become(*next, looks);
+        auto result = attempt([&] { return publish(mount, {1, 2, payload_of(1)}, {}, {}); });
+        EXPECT_FALSE(result.ok() && result.value().superseded) << theirs << " after " << looks;
+        if (!mount.has_changed()) break;
+      }
+    }
+  }
+}
+
 }  // namespace
 }  // namespace cairn::node

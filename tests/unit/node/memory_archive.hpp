@@ -27,6 +27,7 @@ class MemoryArchive : public archive::Archive {
   }
   std::optional<std::string> get(const std::string& name, const archive::Patience&) override {
     const std::lock_guard lock(mutex_);
+    count_look();
     if (unreadable.contains(name) && objects_.contains(name)) fail(Errc::unavailable, "a bad sector");
     return objects_.contains(name) ? std::optional(objects_.at(name)) : std::nullopt;
   }
@@ -39,6 +40,7 @@ class MemoryArchive : public archive::Archive {
   }
   std::vector<std::string> list(const std::string& prefix, const archive::Patience&) override {
     const std::lock_guard lock(mutex_);
+    count_look();
     std::vector<std::string> names;
     for (const auto& [name, bytes] : objects_) {
       if (name.starts_with(prefix)) names.push_back(name);
@@ -57,6 +59,9 @@ class MemoryArchive : public archive::Archive {
 
   /// Another user takes all files that the quota has left.
   void fill_up() { most_objects_ = objects_.size(); }
+  /// As if that were mounted in its place, after so many more reads and listings.
+  void become(const MemoryArchive& other, std::size_t looks) { next_ = {other.objects_, looks}; }
+  bool has_changed() const { return !next_; }
 
   std::set<std::string> unreadable;
   std::string unsynced;
@@ -72,6 +77,11 @@ class MemoryArchive : public archive::Archive {
     if (objects_.size() + 2 > most_objects_) fail(Errc::unavailable, "it is full");
   }
 
+  void count_look() {
+    if (next_ && next_->second-- == 0) objects_ = std::exchange(next_, {})->first;
+  }
+
+  std::optional<std::pair<std::map<std::string, std::string>, std::size_t>> next_;
   std::size_t most_objects_ = SIZE_MAX;
   std::atomic<bool> has_paused_ = false;
   std::mutex mutex_;
