@@ -271,7 +271,7 @@ TEST_F(Publishing, AnotherClustersArchiveOrAnEmptyOneIsLeftAlone) {
   EXPECT_THAT(store.list("", {}), testing::IsEmpty());
 }
 
-TEST_F(Publishing, AnotherClustersArchiveThatGoesWhileItIsReadHaltsNothing) {
+TEST_F(Publishing, AStrangersArchiveThatGoesWhileItIsReadHaltsNothing) {
   MemoryArchive empty;
   for (const MemoryArchive* next : {&store, &empty}) {
     for (const Incarnation theirs : {1, 2}) {
