@@ -13,6 +13,7 @@ import secrets
 import subprocess
 import sys
 import threading
+import time
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -80,6 +81,10 @@ def main(args: argparse.Namespace, folder: Path) -> None:
             for node in before - slow:
                 set_speed(node, 1)
 
+        def pause(*nodes: int) -> None:
+            with cluster.paused(*nodes):
+                time.sleep(args.pause)
+
         shift(args.slower)
         words = ["timeout", args.limit, BIN / "cairn", "bench", "--run", "r", "--ranks", args.ranks,
                  "--bytes", size, "--versions", args.versions, "--empty-ranks", 0, "--no-readers",
@@ -92,7 +97,7 @@ def main(args: argparse.Namespace, folder: Path) -> None:
         for line in bench.stderr or []:
             said.append(line)
             if line.startswith(f"version {args.versions} begins\n") and victims:
-                threading.Timer(args.kill_after, cluster.kill, victims).start()
+                threading.Timer(args.kill_after, pause if args.pause else cluster.kill, victims).start()
             elif line.startswith(f"version {args.versions} committed"):
                 moved = carried() - start
                 shift(args.slower if args.slow_restart else 0)
@@ -104,7 +109,7 @@ def main(args: argparse.Namespace, folder: Path) -> None:
         links = args.link * (args.nodes - args.slower * (1 - args.speed))
         floor = "" if args.cores else f"; 14+2 at the sum of the links needs {size * 16 / 14 / links:.2f} s"
         print("stalls:", *(f"{stall:.2f}" for stall in seen["stall_s"]["each"]), "s; commits:",
-              *(f"{time:.2f}" for time in seen["commit_s"]["each"]),
+              *(f"{took:.2f}" for took in seen["commit_s"]["each"]),
               f"s; restart: {seen['restart_s']['buffer']:.2f} s; nodes received "
               f"{moved / size / args.versions:.3f} of the bytes{floor}", flush=True)
         assert not cluster.crashes()
@@ -126,6 +131,7 @@ if __name__ == "__main__":
     parser.add_argument("--kill", type=int, default=0, help="so many nodes die in the last version")
     parser.add_argument("--kill-coordinator", action="store_true")
     parser.add_argument("--kill-after", type=float, default=2, help="seconds into that version")
+    parser.add_argument("--pause", type=float, default=0, help="they only stop, for so many seconds")
     parser.add_argument("--drain", action="store_true", help="also drain, evict and restart from the archive")
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--limit", type=int, default=200, help="seconds for the job")
