@@ -116,8 +116,8 @@ class Proposer {
   Ticket watching_ = 0;
   Millis idle_since_{0};  ///< When it last heard a coordinator, or ended an election.
   bool tried_ = false;    ///< It was the latter.
-  Millis rests_until_{0};
   bool withdrawn_ = false;
+  Millis rests_until_{0};
   Diagnosis diagnosis_{"the node is starting"};
   std::optional<NodeId> rumoured_;  ///< The leader that other nodes hear.
 
