@@ -8,12 +8,14 @@ namespace cairn::client {
 namespace {
 
 /// The rest waits here, where it can be withdrawn, and a slow node cannot take all the memory.
-constexpr std::size_t nodes_that_fill_a_proxy = 16;
+constexpr std::size_t nodes_that_fill_a_team = 16;
 /// A restart's ranks have all had their turns by then. A later job finds a proxy of its own.
 constexpr Millis proxy_open_for = 30s;
 
 /// It has one thread, and does about half of the work for each byte.
 constexpr unsigned cores_per_proxy = 2;
+/// Each further one would cost every rank a handshake, and save the host less.
+constexpr unsigned largest_team = 2;
 
 struct ReadByProxy {
   static constexpr std::uint16_t type = 1;
@@ -25,9 +27,9 @@ struct ReadByProxy {
 
 class ProxyService : public std::enable_shared_from_this<ProxyService> {
  public:
-  ProxyService(Links& links, std::size_t memory_bytes)
+  ProxyService(Links& links, std::size_t memory_bytes, unsigned team)
       : links_(links),
-        bytes_per_node_(memory_bytes / nodes_that_fill_a_proxy),
+        bytes_per_node_(memory_bytes * team / nodes_that_fill_a_team),
         memory_(memory_bytes / 3 * 2),
         race_memory_(memory_bytes / 3) {}
 
@@ -73,18 +75,26 @@ class ProxyService : public std::enable_shared_from_this<ProxyService> {
 
 }  // namespace
 
-HostProxy::HostProxy(Links& links, TxnId version, std::size_t memory_bytes) : links_(links) {
-  net::Router router;
-  router.on_call<ReadByProxy>(
-      std::bind_front(&ProxyService::serve, std::make_shared<ProxyService>(links, memory_bytes)));
-  channel_ = links.network().share_on_host(
-      fmt::format("{:x}/{:x}/{}", static_cast<std::uint64_t>(version), hash_of_usable_cores(),
-                  mix(::getpid()) % divide_up(usable_cores(), cores_per_proxy)),
-      proxy_open_for, {.on_message = std::bind_front(&net::Router::route, router)}, {});
+HostProxy::HostProxy(Links& links, TxnId version, std::size_t memory_bytes, unsigned cores) : links_(links) {
+  const unsigned proxies = divide_up(cores, cores_per_proxy);
+  const unsigned size = std::min(proxies, largest_team);
+  const std::uint64_t team = mix(::getpid()) % divide_up(proxies, size);
+  // It lives only if this process has become a proxy, which then leaves the rest of the team to others.
+  for (std::weak_ptr<ProxyService> own; own.expired() && team_.size() < size;) {
+    const auto service = std::make_shared<ProxyService>(links, memory_bytes, size);
+    own = service;
+    net::Router router;
+    router.on_call<ReadByProxy>(std::bind_front(&ProxyService::serve, service));
+    team_.push_back(links.network().share_on_host(
+        fmt::format("{:x}/{:x}/{}/{}", static_cast<std::uint64_t>(version), hash_of_usable_cores(), team,
+                    team_.size()),
+        proxy_open_for, {.on_message = std::bind_front(&net::Router::route, router)}, {}));
+  }
 }
 
 void HostProxy::call(NodeId node, const protocol::ReadShard& request, Wait wait, Callback<Buffer> then,
                      Buffer reply_place, const std::stop_token& stop) {
+  const auto& channel = team_[node % team_.size()];
   const auto cancel = std::make_shared<net::CancelOnStop>();
   const auto done = [then = std::move(then), cancel, stop, broken = broken_, node,
                      &times = links_.bulk_replies(),
@@ -93,8 +103,8 @@ void HostProxy::call(NodeId node, const protocol::ReadShard& request, Wait wait,
     if (!bytes.ok() && !from_node(bytes.code()) && !stop.stop_requested()) *broken = true;
     then(std::move(bytes));
   };
-  cancel->arm(stop, channel_,
-              net::call(*channel_, ReadByProxy{node, request, wait.silence}, wait.timeout, done, {},
+  cancel->arm(stop, channel,
+              net::call(*channel, ReadByProxy{node, request, wait.silence}, wait.timeout, done, {},
                         std::move(reply_place)));
 }
 

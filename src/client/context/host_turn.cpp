@@ -47,12 +47,10 @@ HostTurn::HostTurn(net::Network& network, Work work, TxnId version, const std::f
   const std::string line = fmt::format("cairn/{}/{:x}/{:x}", static_cast<int>(work),
                                        static_cast<std::uint64_t>(version), hash_of_usable_cores());
   const unsigned places = at_once(work);
-  const unsigned crowd = at_once(Work::packing);
   const Instant last = after(longest_line);
   for (Instant limit = after(2 * longest); Clock::now() < limit;) {
     Descriptor socket = local_socket();
     for (unsigned place = 0; place < places; ++place) {
-      crowded_ |= place >= crowd;
       if (!with_name(::bind, socket, line, place)) {
         if (errno == EADDRINUSE) continue;
         return;
@@ -79,6 +77,28 @@ HostTurn::HostTurn(net::Network& network, Work work, TxnId version, const std::f
 void HostTurn::end_when_idle(net::Network& network, std::jthread& thread) {
   if (clockid_t clock{}; pthread_getcpuclockid(thread.native_handle(), &clock) == 0)
     watch_idleness(network, held_, clock, cpu_time(clock));
+}
+
+HostCrowd::HostCrowd(TxnId version)
+    : line_(
+          fmt::format("cairn/crowd/{:x}/{:x}", static_cast<std::uint64_t>(version), hash_of_usable_cores())),
+      last_(2 * usable_cores()) {
+  Descriptor socket = local_socket();
+  for (unsigned place = 0; place <= last_; ++place) {
+    if (with_name(::bind, socket, line_, place)) {
+      ::listen(socket.get(), 0);
+      place_.emplace(std::move(socket));
+      return;
+    }
+    if (errno != EADDRINUSE) return;
+  }
+  full_ = true;
+}
+
+bool HostCrowd::gathered() const {
+  if (full_) return true;
+  const Descriptor socket = local_socket();
+  return with_name(::connect, socket, line_, last_) || errno == EAGAIN;
 }
 
 }  // namespace cairn::client

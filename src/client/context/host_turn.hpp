@@ -28,8 +28,6 @@ class HostTurn {
   /// A program may compute, or wait for other ranks, between its puts.
   void end_when_idle(net::Network& network, std::jthread& thread);
   bool had_to_wait() const { return had_to_wait_; }
-  /// Whether more than two for each core were at work as it came.
-  bool crowded() const { return crowded_; }
   /// False if it went on without a turn.
   bool granted() const { return held_ != nullptr; }
 
@@ -37,7 +35,22 @@ class HostTurn {
   /// Once set, only a network thread looks inside.
   std::shared_ptr<std::optional<UnsharedDescriptor>> held_;
   bool had_to_wait_ = false;
-  bool crowded_ = false;
+};
+
+/// Counts a rank among those that restart from one version on the same cores, for as long as it lives. They
+/// leave their meeting together, so even the first to read knows of the others. Safe on many threads.
+class HostCrowd {
+ public:
+  explicit HostCrowd(TxnId version);
+
+  /// Whether they are more than two for each core.
+  bool gathered() const;
+
+ private:
+  const std::string line_;
+  const unsigned last_;
+  std::optional<UnsharedDescriptor> place_;
+  bool full_ = false;
 };
 
 }  // namespace cairn::client

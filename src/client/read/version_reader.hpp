@@ -9,9 +9,10 @@ namespace cairn::client {
 
 class VersionReader {
  public:
-  /// With `restart`, whole segments are staged at the first touch. `ranks` open it together.
+  /// With `restart`, whole segments are staged at the first touch. `ranks` open it together, and those on
+  /// these cores are the `crowd`.
   VersionReader(std::shared_ptr<Context> context, const commit::Record& record, bool restart,
-                std::uint32_t ranks = 1);
+                std::uint32_t ranks = 1, std::shared_ptr<const HostCrowd> crowd = {});
 
   const VersionInfo& info() const { return info_; }
   std::optional<BlockInfo> stat(std::string_view key) const;
@@ -64,6 +65,7 @@ class VersionReader {
   const bool restart_;
   std::atomic<std::int64_t> common_guesses_;  ///< How many more short reads are taken for common ones.
   std::atomic<bool> turns_stuck_ = false;     ///< Paused holders would otherwise delay every read.
+  const std::shared_ptr<const HostCrowd> crowd_;
   SegmentReader segments_;
   const format::IndexReader index_;
   mutable ThreadLoops loops_;

@@ -42,9 +42,18 @@ TEST_P(HostTurns, OneMoreGetsTheTurnThatEnds) {
   EXPECT_THROW(HostTurn(paused_, GetParam(), version_, give_up), Unavailable);
 }
 
-TEST_P(HostTurns, TheThirdOnACoreIsInACrowd) {
-  const auto turns = take_all(paused_);
-  for (std::size_t place = 0; place < turns.size(); ++place) EXPECT_EQ(turns[place].crowded(), place >= 2);
+TEST_P(HostTurns, ThoseWhoCameFirstKnowOfACrowd) {
+  const HostCrowd first(version_);
+  const HostCrowd second(version_);
+  const HostCrowd stranger(TxnId{random_u64()});
+  EXPECT_FALSE(first.gathered() || second.gathered());
+  {
+    const HostCrowd third(version_);
+    const HostCrowd fourth(version_);
+    for (const HostCrowd* rank : {&first, &second, &third, &fourth, &first}) EXPECT_TRUE(rank->gathered());
+    EXPECT_FALSE(stranger.gathered());
+  }
+  EXPECT_FALSE(first.gathered());
 }
 
 TEST_P(HostTurns, AnotherVersionHasItsOwn) {

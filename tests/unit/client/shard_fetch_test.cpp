@@ -414,14 +414,14 @@ TEST_F(Fetch, AnyMixOfLateShardsAndTwoBadOnesGivesTheBytes) {
 /// Another rank has come first, and is the host's proxy.
 class ProxiedFetch : public Fetch {
  protected:
-  ProxiedFetch() { proxy = std::make_shared<HostProxy>(links, version, 32 * MiB); }
+  ProxiedFetch() { proxy = std::make_shared<HostProxy>(links, version, 32 * MiB, 1); }
   ~ProxiedFetch() override { first_network.stop(); }
 
   static constexpr std::size_t memory_bytes = MiB;
   const TxnId version{random_u64()};
   net::Network first_network{net::test::secret, 1};
   Links first_links{first_network, addresses};
-  const HostProxy first{first_links, version, memory_bytes};
+  const HostProxy first{first_links, version, memory_bytes, 1};
 };
 
 TEST_F(ProxiedFetch, NodesSeeOnlyTheProxysConnections) {
@@ -498,6 +498,42 @@ TEST_F(ProxiedFetch, APausedProxyIsNotAskedForStandIns) {
   for (ShardFetch& fetch : fetches) EXPECT_EQ(fetch.finish().code(), Errc::ok);
   resume.set_value();
   first_network.stop();
+}
+
+/// Two other ranks have come first, to four cores.
+class FetchByTeam : public Fetch {
+ protected:
+  struct Rank {
+    Rank(const std::vector<Address>& addresses, TxnId version)
+        : links(network, addresses), proxy(links, version, MiB, 4) {}
+    ~Rank() { network.stop(); }
+
+    net::Network network{net::test::secret, 1};
+    Links links;
+    const HostProxy proxy;
+  };
+
+  FetchByTeam() { proxy = std::make_shared<HostProxy>(links, version, MiB, 4); }
+
+  const TxnId version{random_u64()};
+  std::array<Rank, 2> team{{{addresses, version}, {addresses, version}}};
+};
+
+TEST_F(FetchByTeam, EachProxyAsksHalfOfTheNodes) {
+  EXPECT_TRUE(reads(0, length));
+  for (NodeId node = 0; node < segment.placement.data_shards(); ++node) {
+    const auto has_asked = [&](Links& rank) {
+      return rank.channel(node, Lane::bulk_read)->last_heard() != Instant();
+    };
+    EXPECT_TRUE(has_asked(team[node % 2].links)) << node;
+    EXPECT_FALSE(has_asked(team[1 - node % 2].links) || has_asked(links)) << node;
+  }
+}
+
+TEST_F(FetchByTeam, ItAsksTheNodesItselfOnceEitherHasEnded) {
+  team[1].network.stop();
+  EXPECT_TRUE(reads(0, length));
+  EXPECT_FALSE(proxy->usable());
 }
 
 TEST_F(Fetch, ANodeThoughtToBeDownIsALastResort) {
