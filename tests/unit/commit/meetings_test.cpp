@@ -703,6 +703,7 @@ std::vector<std::string> meet_unalike(std::uint64_t seed, bool in_crowd) {
   }
   job.wait(2 * job.deadline);
   std::vector<std::string> seen;
+  seen.reserve(2 * std::size_t{size});
   for (std::uint32_t rank = 0; rank < size; ++rank) seen.push_back(job.got(rank));
   for (const std::uint32_t rank : order) {
     for (const Record& record : job.ranks[rank].result.records)
