@@ -223,6 +223,7 @@ TYPED_TEST(Modelled, WideFramesLoseLittleToNarrowOnes) {
       const std::string raw = block.bytes.substr(at, plan.frame_bytes);
       narrow += encoder.compress(bytes_of(raw), plan.hint, Effort::best, span_of(out)).bytes.size();
     }
+    EXPECT_LE(wide.size(), narrow + narrow / 4) << round;
     kept += !wide.empty();
     least += wide.empty() ? narrow : std::min(narrow, wide.size());
     lost += wide.size() - std::min(narrow, wide.size());
