@@ -6,6 +6,7 @@
 #include <limits>
 #include <optional>
 
+#include "base/floating_point.hpp"
 #include "base/result.hpp"
 
 namespace cairn {
@@ -140,6 +141,7 @@ std::uint64_t parse_unsigned(std::string_view text, std::string_view what) {
 
 std::string format_size(std::uint64_t bytes) {
   if (bytes < 1024) return fmt::format("{} B", bytes);
+  const FloatingPointModes plain;
   constexpr std::array units = {"KiB", "MiB", "GiB", "TiB", "PiB"};
   double value = static_cast<double>(bytes) / 1024;
   std::size_t unit = 0;
@@ -165,6 +167,7 @@ std::string format_age(Millis age) {
 }
 
 std::string format_roughly(Millis duration) {
+  const FloatingPointModes plain;
   if (duration < 9950ms) return fmt::format("{:.1f}s", std::chrono::duration<double>(duration).count());
   const auto seconds = std::chrono::round<std::chrono::seconds>(duration);
   if (seconds < 100s) return fmt::format("{}s", seconds.count());

@@ -1,5 +1,6 @@
 #include <cstdlib>
 
+#include "base/floating_point.hpp"
 #include "base/text.hpp"
 #include "base/thread_cpus.hpp"
 #include "base/units.hpp"
@@ -65,6 +66,7 @@ Store Store::connect(const StoreOptions& options) {
          format_size(limits::min_client_memory_bytes));
   }
   choose_cpus();
+  const FloatingPointModes plain;
   return Store(make_process_owned<client::Context>(find_config(options), options));
 }
 

@@ -45,6 +45,7 @@ TEST(HostModes, NoCallTripsATrap) {
   std::fenv_t before;
   std::feholdexcept(&before);
   feenableexcept(FE_ALL_EXCEPT);
+  cairn::Store::connect({.threads = 3});
   for (const auto effort : {cairn::StoreOptions::Effort::automatic, cairn::StoreOptions::Effort::best})
     use_every_kind_of_call(smooth, effort);
   std::fesetenv(&before);
