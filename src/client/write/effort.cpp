@@ -3,7 +3,7 @@
 namespace cairn::client {
 
 VersionEffort::VersionEffort(Context& context, SegmentWriter& segments, std::uint32_t ranks,
-                             std::optional<double> drain_bytes_per_s)
+                             std::optional<std::uint64_t> drain_bytes_per_s)
     : context_(context),
       segments_(segments),
       crowds_links_(ranks > context.session.links.size()),
@@ -46,8 +46,8 @@ void VersionEffort::choose() {
   rule_.on_their_way(backlog.on_their_way, backlog.sealed, backlog.most);
   // The links are idle until a first segment is sealed, unless other ranks fill them.
   const bool for_links = !in_background_ && rule_.hard() && (backlog.sealed > 0 || crowds_links_);
-  const bool for_drain =
-      drain_bytes_per_s_ && packing_.count() * *drain_bytes_per_s_ <= static_cast<double>(backlog.bytes);
+  const bool for_drain = drain_bytes_per_s_ && packing_.count() * static_cast<double>(*drain_bytes_per_s_) <=
+                                                   static_cast<double>(backlog.bytes);
   hard_ = for_links || for_drain;
 }
 

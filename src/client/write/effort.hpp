@@ -11,7 +11,7 @@ class VersionEffort {
  public:
   /// If the drain is behind, `drain_bytes_per_s` is this rank's part of its rate, or 0 if that is not known.
   VersionEffort(Context& context, SegmentWriter& segments, std::uint32_t ranks,
-                std::optional<double> drain_bytes_per_s);
+                std::optional<std::uint64_t> drain_bytes_per_s);
 
   bool hard() const { return hard_; }
   /// While the application computes, nobody waits for the links, and its cores are spared.
@@ -31,7 +31,7 @@ class VersionEffort {
   EffortRule& rule_ = context_.effort_rule;
   const bool automatic_ = context_.options.effort == StoreOptions::Effort::automatic;
   const bool crowds_links_;
-  const std::optional<double> drain_bytes_per_s_;
+  const std::optional<std::uint64_t> drain_bytes_per_s_;
   bool in_background_ = false;
   bool hard_ = false;
   EffortRule::Seconds packing_{0};

@@ -59,7 +59,7 @@ Writer::Writer(Turn turn, Context& context, commit::Report& report, VersionId ve
   const commit::Verdict admitted = seat_->admission(context.options.timeout);
   txn_ = admitted.txn;
   nonce_ = admitted.nonce;
-  if (admitted.lagging_drain) drain_bytes_per_s_ = static_cast<double>(*admitted.lagging_drain) / me.ranks;
+  if (admitted.lagging_drain) drain_bytes_per_s_ = *admitted.lagging_drain / me.ranks;
   if (options.reuse > 0) reuse_.emplace(context.sent, SentBlocks::Rank(run_, me.rank), txn_, admitted.lender);
   // It waits only once it is admitted, or the ranks that are ahead would count it as absent.
   for (const auto& earlier : std::exchange(turn.awaited, {})) {

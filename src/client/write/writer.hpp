@@ -122,7 +122,7 @@ class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are f
   std::shared_ptr<Gauge> gauge_;
   TxnId txn_ = TxnId::none;
   std::uint32_t nonce_ = 0;
-  std::optional<double> drain_bytes_per_s_;  ///< See VersionEffort.
+  std::optional<std::uint64_t> drain_bytes_per_s_;  ///< See VersionEffort.
   bool streaming_ = false;
   const bool spools_;
   Clock::duration turn_wait_{0};

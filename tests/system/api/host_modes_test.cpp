@@ -3,6 +3,7 @@
 #include <cmath>
 
 #include "api.hpp"
+#include "base/units.hpp"
 
 namespace {
 
@@ -48,6 +49,8 @@ TEST(HostModes, NoCallTripsATrap) {
   cairn::Store::connect({.threads = 3});
   for (const auto effort : {cairn::StoreOptions::Effort::automatic, cairn::StoreOptions::Effort::best})
     use_every_kind_of_call(smooth, effort);
+  // Messages have these, as when a put has waited.
+  EXPECT_NE(cairn::format_size(64 * MiB) + cairn::format_roughly(std::chrono::milliseconds(1234)), "");
   std::fesetenv(&before);
 }
 
