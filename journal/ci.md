@@ -111,3 +111,44 @@ and ASan still sees an exception that is used after its end.
 `Base.InheritsReplacesAndErasesWithoutStoringAgain` found its version not buffered, under TSan. The runs of earlier tests on that file's cluster count as active for an hour, and
 their 560 MiB asked for more room ahead than it has. So a base left the buffer as soon as it was persisted, and a slow test saw that. The cause is inferred from those sizes, as the nodes' logs were gone.
 That cluster now makes no room ahead, as at 0.4.0. A tester (a model) judged the test as strict.
+
+## Failures by chance before 0.7.0
+
+CI failed two system tests under TSan, and the output of one was lost. Neither needed TSan. Repeats on a machine at a load of 50 to 400 found three more causes, one of them in the product.
+
+**Three nodes need not share a segment.** From eight nodes on, each stripe leaves out a node at random, as [its spare](detours.md). Tests from before that killed three given nodes and awaited a loss.
+If every segment had left out one of the three, the version was rightly repaired, and the wait never ended. The lost output's test hung so in 3 of 40 runs of the release build, and the nodes' files showed why.
+The others were found by reading every test with eight nodes or more. Each runs in three builds, so together they would have failed about one run of CI in three (computed).
+
+**A wrong mount that went could halt a cluster.** `test_packs_that_went_to_another_archive_are_drained_again` failed once in a whole run under TSan, with "another cluster has been recovered from this archive".
+The publisher saw a stranger's entry, and then asked whose log it was. If the right archive was back by then, or none was there, the two answers together meant a successor. The sign of a successor must now still show after that question.
+A unit test changes the archive before each read in turn, and failed before. The opposite change, to a stranger's archive in the middle of an append, is not covered.
+
+| Test | Change | Why it is as strict | Before | After |
+|---|---|---|---|---|
+| `test_a_job_goes_on_saving_while_its_last_version_cannot_be_read` | It saves version 1 in new runs until the other five nodes hold fewer bytes than its data | The same nodes are wiped and the same is demanded. The version is now sure to be unreadable | 3 of 40 hung | 0 of 40, and 0 of 6 under TSan |
+| `test_a_version_that_has_lost_too_many_shards_ends…` | `three_sharing` picks the victims from four nodes | Three still die, and one may now be a member of the catalog | 3 of 60 hung | 0 of 80 |
+| The four cases that call `overtake` | The same | Only the choice among the four nodes without a seat changed | 0.4% each, computed | 0 of 20 |
+| `test_status_claims_no_rack_while_a_version_from_before…` | The rack of three is made of such nodes | The racks have the same sizes | 0.1%, computed | 0 of 5 |
+| `test_a_new_catalog_finds_the_shards_on_stand_ins` | The fullest of its three victims dies first | They are the same three | 0.1%, computed | 0 of 5 |
+| `test_a_lost_disk_costs_only_its_shards`; deletions in `purges.py`, `test_partial_outage.py`, `test_eviction_looks.py`, `test_log_lag.py`, `test_restore_interrupted.py` and the harness's `lose-disk` | `remove_in_use` deletes until the folder is gone | The folder must exist first and be gone after, and the nodes run throughout | Once in CI | 0 of 20 for the first |
+| Every `Path.glob` | A folder that goes while it is listed counts as empty, as from Python 3.12 on | A listing a moment later gives the same | By reading | |
+| Sums of shards' sizes in three files, `purge` and `ports_reached` | They pass over a file that has just gone | The same | By reading | |
+
+The new tests of that release, and the old ones with spares, then passed 680 runs of the release build, 20 each.
+
+### A crowd on starved nodes
+
+`test_a_crowd_that_waits_gets_its_verdicts…` starved no node, unlike the script that it replaced. Control groups need root, so the six nodes now share one core with busy loops. The control is a build that measures no [lag](busy-is-not-dead.md).
+
+| Ranks | Busy loops | The control | The product |
+|---|---|---|---|
+| 24,000 | 12 | Passes twice | 26 and 34 s |
+| 60,000 | 12 | Not run | Two runs did not end in 150 s together |
+| 16,000 | 40 | No outcome in 200 s | 34 to 82 s, too near the ranks' two minutes |
+| **6,000** | **45** | No outcome in 180 s | About 20 s, and one term in 28 of 28 runs |
+
+Under a sanitizer the nodes are still not starved. Nor are those of the test with 48 real ranks: the old script had 800, which CI's process IDs do not allow. With 48 and 60 loops the product passed three of three and the control failed twice,
+but the kill came after the commit, in the restart, so that was not kept.
+
+No wait was cut. Each long sleep outlasts a timer of the product, and the time is [the tests' CPU](ci-schedule.md#a-whole-run).
