@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/file.hpp"
+#include "base/floating_point.hpp"
 #include "base/serial.hpp"
 #include "base/text.hpp"
 #include "client/launch/self.hpp"
@@ -96,6 +97,7 @@ fs::path leave_note(RestoreNote note) try {
 }
 
 void deliver_notes(Context& context, const std::string& run) {
+  const FloatingPointModes plain;  // libstdc++ grows a path by an inexact product.
   const fs::path folder = folder_of(run);
   const std::set<fs::path> notes = notes_in(folder);
   if (notes.empty()) return;
