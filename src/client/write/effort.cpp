@@ -46,8 +46,10 @@ void VersionEffort::choose() {
   rule_.on_their_way(backlog.on_their_way, backlog.sealed, backlog.most);
   // The links are idle until a first segment is sealed, unless other ranks fill them.
   const bool for_links = !in_background_ && rule_.hard() && (backlog.sealed > 0 || crowds_links_);
-  const bool for_drain = drain_bytes_per_s_ && packing_.count() * static_cast<double>(*drain_bytes_per_s_) <=
-                                                   static_cast<double>(backlog.bytes);
+  // The codec holds bytes back for a while, so it gets a start.
+  const auto made = static_cast<double>(backlog.bytes + context_.segment_memory.total());
+  const bool for_drain =
+      drain_bytes_per_s_ && packing_.count() * static_cast<double>(*drain_bytes_per_s_) <= made;
   hard_ = for_links || for_drain;
 }
 
