@@ -114,7 +114,7 @@ That cluster now makes no room ahead, as at 0.4.0. A tester (a model) judged the
 
 ## Failures by chance before 0.7.0
 
-CI failed two system tests under TSan, and the output of one was lost. Neither needed TSan. Repeats on a machine at a load of 50 to 400 found three more causes, one of them in the product.
+CI failed two system tests under TSan, and the output of one was lost. Neither needed TSan. Repeats on a machine at a load of 50 to 400 found the causes, and two bugs of the product.
 
 **Three nodes need not share a segment.** From eight nodes on, each stripe leaves out a node at random, as [its spare](detours.md). Tests from before that killed three given nodes and awaited a loss.
 If every segment had left out one of the three, the version was rightly repaired, and the wait never ended. The lost output's test hung so in 3 of 40 runs of the release build, and the nodes' files showed why.
@@ -123,6 +123,9 @@ The others were found by reading every test with eight nodes or more. Each runs 
 **A wrong mount that went could halt a cluster.** `test_packs_that_went_to_another_archive_are_drained_again` failed once in a whole run under TSan, with "another cluster has been recovered from this archive".
 The publisher saw a stranger's entry, and then asked whose log it was. If the right archive was back by then, or none was there, the two answers together meant a successor. The sign of a successor must now still show after that question.
 A unit test changes the archive before each read in turn, and failed before. The opposite change, to a stranger's archive in the middle of an append, is not covered.
+
+**A path tripped a floating-point trap.** `HostModes.NoCallTripsATrap` died of SIGFPE in 60 of 60 runs under pytest, and in none of 1,500 starts outside it, so it was first taken for a race.
+The look for notes of restores joins paths on the caller's thread, and libstdc++ grows a path by an inexact product. The length of the state folder's name decided. That look now sets the host's modes aside.
 
 | Test | Change | Why it is as strict | Before | After |
 |---|---|---|---|---|
@@ -135,7 +138,7 @@ A unit test changes the archive before each read in turn, and failed before. The
 | Every `Path.glob` | A folder that goes while it is listed counts as empty, as from Python 3.12 on | A listing a moment later gives the same | By reading | |
 | Sums of shards' sizes in three files, `purge` and `ports_reached` | They pass over a file that has just gone | The same | By reading | |
 
-The new tests of that release, and the old ones with spares, then passed 680 runs of the release build, 20 each.
+Then 34 cases that are new or have spares passed 20 runs each of the release build.
 
 ### A crowd on starved nodes
 
