@@ -119,3 +119,35 @@ Asking the spares at once saves one cell in seven a pass for four times the requ
 - **Without marks,** the four slowest cells of each run in the middle row came in the readers' first 1.6 s. A node shortens its queue only after its first cell, by a fifth in each round, and a new connection sends ten packets in its first round trip. 180 kB then took up to 396 ms. Two replies of 12 bytes took 205 and 208 ms, which is TCP's wait for a lost packet.
   A frame that spans two shards must cross some link, and those took 58 to 81 ms for their slowest tenth. So 50 ms needs frames that never span, which would pad a fifth of each shard, or a shorter queue at all times, which [costs the stall](crowded-links.md).
 - **With marks,** the slowest are a reader's first cells of each version, 2% of all. Each waits for three index pages in turn, at 1 to 13 ms each, just as 32 ranks begin to compress on the same cores. Reading them in `open` would only move that time out of the measurement.
+
+## The queue is not needed
+
+**The roofline.** To stay full, a link needs its rate times its round trip on the way: 2.5 kB at 25 MB/s and 0.1 ms. A turn is a whole shard of about 500 kB, and TCP puts it into the queue at once, which is 20 ms.
+So no rule for turns can keep the queue short. But the node can limit each bulk connection's TCP window (`TCP_WINDOW_CLAMP`). The kernels then refill the link between them, with no process in the loop, and the turns stay as they are.
+
+[A trial](cell-reads-clamp.patch) does so with a fixed size. It logs each cell's calls, and times the queue by connections to a closed port.
+`LINK=25000000 BYTES=2GB VERSIONS=2 READ_RATE=20 bench/job.sh` ran three times each, in turn, alone on an idle machine:
+
+| | As released | A window of 8 KiB |
+|---|---|---|
+| The queue, ms: median; p99 | 10 to 12; 31 to 35 | 2.5 to 2.8; 9 to 11 |
+| A cell, ms: median | 19.0, 16.5, 15.6 | 5.5, 5.7, 5.4 |
+| **p99** | 114, 101, 101 | **43, 34, 28** |
+| Stalls, s | 3.09 to 3.19 | 3.10 to 3.16 |
+| Restart, s | 2.91 to 2.98 | 2.80 to 3.00 |
+| Cells over 50 ms, of about 210: those that fetch a frame; those of one call | 25, 18, 20; 7, 3, 7 | None in the trace |
+
+Three quarters of the slow cells fetch a frame, whose acknowledgements pass the queue several times. With three clusters at once the machine lacked CPU, and all stalls were 3.4 to 4.9 s. The p99 was then:
+
+| | p99, ms |
+|---|---|
+| As released | 180, 583, 222 |
+| A queue of 8 ms is allowed at all times | 157, 352, 138 |
+| Windows of 16 KiB | 125, 93, 101 |
+| 32 KiB, and that queue | 83, 80, 140 |
+| 16 KiB, and that queue | 58, 40, 98 |
+| 8 KiB | 46, 46, 109 |
+
+**So the goal can be had on these links at no cost in stall, but the release misses it.** A fixed 8 KiB would hold a connection to 4 MB/s where a round trip takes 2 ms, as on our real hosts.
+The size must follow from the rate, the distance and the turns under way. A window that is too small also lowers the rate that it follows, which [has collapsed before](crowded-links.md), so that rule needs real hosts. It was not built.
+A window that has been advertised cannot be taken back, so a limit that begins with the first cell would act late.

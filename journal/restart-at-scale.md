@@ -107,3 +107,23 @@ Windows had grown to their limit of 128 MB, because a drain that waited for a lu
 
 16605ac and 4dc6208 ran three times in turn on an idle machine: 16 nodes, 32 ranks, 3 GB of mesh, two readers and TLS. Later stalls took 0.84 to 1.02 s and 0.83 to 0.92, so the fifth that had been lost in between is back.
 Restarts took 0.58 to 0.61 s with both. A cell's p99 during a checkpoint was 46, 31 and 49 ms, and then 13, 28 and 35.
+
+## One connection for each node
+
+On 250 hosts each made 900 connections in a restart. One host here, with 96 ranks on four cores beside its node, shows what they are:
+
+| Connections | 64 nodes, counted | 250 nodes, computed | Change |
+|---|---|---|---|
+| Each rank's two to its own node, without TLS | About 200 | The same | None. They cost about 0.3 ms each |
+| Two proxies, each to every node | 126 | About 500 | The two divide the nodes |
+| The first eight ranks', which found no crowd yet | 106, 121 | 110 to 200 | Ranks count each other as they leave the meeting |
+| **All to other hosts: before; after** | 232, 247; 69 to 80 in five runs | 600 to 700; about 270 | |
+
+Counting when a rank opens the version left up to six alone, as the claims are not all granted at once. So it counts before its claim. One proxy for four cores would be simpler, but would halve the bytes that a host has on their way.
+
+**No gain in time shows on one machine.** `bench/hard_restarts.py --cases healthy,healthy --link 0 --nodes 64 --hosts 1 --host-cores 4 --beside-nodes --ranks 128 --megabytes 1000` ran three times in turn on an otherwise idle one.
+The mesh at `best` took 1.01 to 1.47 s before and 1.00 to 1.57 after, and random bytes 0.73 to 1.05 and 0.74 to 0.99. With 250 nodes the saved handshakes would be about 0.4 s of a host's CPU, of about 5 (computed).
+The price is that either proxy's end or pause now affects all of its host's ranks, and not half.
+
+**The wrong guess was that connections were a large part.** In a profile with 32 nodes, decoding took about 62% of the ranks' CPU time, their network threads about a quarter, and within that all handshakes' cryptography 4%.
+So a weak host's restart is mostly the hard codec. The cores' 17% of waiting for nodes was not traced.

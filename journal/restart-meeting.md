@@ -42,6 +42,34 @@ The cost is that ranks can no longer restart in turn, and that the slowest rank 
 The waiting figure includes the idle cluster's own heartbeats. The ranks' claims that follow are not in these times; they cost what they did before.
 The catalog gets one record for the meeting, where it got one for each rank.
 
+## One request for a node's ranks
+
+On [250 hosts](where-the-time-goes.md) the meeting of 24,000 ranks took 2.1 and 2.4 s. We had [blamed the slowest host's handshakes](commit-at-scale.md#not-done), and that was most likely wrong:
+half and nine tenths of the hosts left it at the same moment, and one host's 96 ranks need 0.1 s here. The table above had added up all nodes' CPU time, which hid that one thread did much of the work.
+In a profile the coordinator's took 2.1 s for 48,000 requests, at a load of 250. No function had a tenth: it moved and freed large structs, and woke the network's threads.
+
+| Option | Verdict |
+|---|---|
+| Smaller structs on that thread | Not built. The messages would remain, which took the node's other threads 1.7 s |
+| Connect while the ranks wait | Not built. It would fill a wait that need not exist, and delay the weakest host's first request |
+| **A node joins the requests that differ only in their rank** | Chosen. It already held them for a moment, to share their packets |
+
+A joint request is several that arrive at once and get the same answer, which the model allows already. Requests are alike if their bytes are, but for the rank, the call, the date and a tenth of a second of the hold. So a field that is added later keeps them apart.
+Ranks whose origins differ, as with no batch job and no common starter, are not joined. Nor are those of the coordinator's own node. The map in the first answer is now also copied and encoded once for a node's ranks, which was not timed apart.
+
+`scale_bench meeting --ranks 24000` now also claims the run. With 64 nodes on an otherwise idle machine of 32 cores, three runs each in turn:
+
+| From the last rank's call | Before | After |
+|---|---|---|
+| All have the version, s | 1.33, 1.49, 1.67 | 0.59, 0.71, 0.92 |
+| All hold the run, s | 1.38, 1.52, 1.72 | 0.69, 0.79, 1.01 |
+| The busiest node's CPU, s | 1.55, 1.63, 1.94 | 0.37, 0.39, 0.53 |
+| All nodes' CPU, s | 10.1, 10.2, 11.1 | 4.2, 4.6, 6.2 |
+
+The simulated ranks share eight threads, which decode 24,000 maps. That is probably most of what is left, but was not traced. This has not run on real hosts.
+
+Seeded tests compare joint requests with single ones, and run the random orders through them. A tester (a model) found nothing in 140 meetings of 36 ranks under faults, and ten kinds of restore by 34.
+
 ## What was thought through, and dropped
 
 - **Draw again whenever a rank's call changes.** That was the first trial. If a killed launch has left 8,000 requests behind, each rank of the next one causes a draw, which
