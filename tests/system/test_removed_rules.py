@@ -33,8 +33,9 @@ RULES: dict[str, tuple[Edit, str]] = {
                                      "commit_test Halting.AColdStartWaitsForAQuorum*"),
     "a-cold-start-awaits-the-archive": ((COORDINATOR, "timing::cold_archive_check", "3s"),
                                         "commit_test Halting.AColdStartWaitsForASlow*"),
-    "the-later-incarnation-holds-an-id": (("commit/ledger/bootstrap.cpp", "skipped(), incarnation_of(txn),",
-                                           "skipped(),"), "commit_test PurgedLog.APrunedAttempt*"),
+    "the-later-incarnation-holds-an-id": (
+        ("commit/ledger/proved_versions.cpp", "skipped(), incarnation_of(txn),", "skipped(),"),
+        "commit_test PurgedLog.APrunedAttempt*"),
     "an-outvoted-member-deletes-nothing": (
         ("upgrade/merge.cpp", "if (!is_outvoted(", "if (true || is_outvoted("),
         "upgrade_test Merge.NoWrongBit*"),
