@@ -74,6 +74,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [dying-nodes-tested](dying-nodes-tested.md): What a tester (a model) tried on dying nodes and a third parity shard.
 - [three-deaths](three-deaths.md): Why three of 250 nodes were too many, repair during the write, and detours in the simulator.
 - [three-deaths-tested](three-deaths-tested.md): Forty trials of deaths under a write found no loss, and one needless abort.
+- [sick-nodes](sick-nodes.md): Hung disks, second slots, a slow coordinator, and founding a job's catalog on three hosts.
 - [idle-in-a-write](idle-in-a-write.md): A trace of real hosts: spares went to the wrong shards, and weak nodes' windows closed.
 - [shard-sizes](shard-sizes.md): What larger shards save, and what they cost.
 - [busy-tested](busy-tested.md): Sixty faults under commits, by a tester (a model).
@@ -126,7 +127,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 ## Writing and reading fast
 
 - [writer-cpu](writer-cpu.md): A writer compresses harder only with time in which it would wait. Its rule is superseded by effort.
-- [effort](effort.md): The effort of compression follows measured rates.
+- [effort](effort.md): The effort of compression follows measured rates. Superseded by weak-hosts.
+- [weak-hosts](weak-hosts.md): A writer compresses hard only while bytes wait and cores are idle, and crowded ranks send in turns.
 - [spool](spool.md): Compressed frames wait on the compute host's disk while the solver goes on.
 - [device-memory](device-memory.md): GPU memory is reached through a few large calls of one copy function.
 - [every-interface](every-interface.md): Each interface beside the C++ library, worst gap first.
@@ -134,7 +136,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [loops-of-gets](loops-of-gets.md): Loops of gets are read ahead, by two kinds of pattern.
 - [shares-of-small-blocks](shares-of-small-blocks.md): Nodes cut small blocks out of their frames, as smaller frames failed.
 - [cells-and-series](cells-and-series.md): A cell no longer fetches its whole frame, and many versions are read at once.
-- [cell-reads](cell-reads.md): A cell read during a checkpoint on one shared disk missed its goal of 10 ms.
+- [cell-reads](cell-reads.md): A cell read during a checkpoint on one shared disk missed its goal of 10 ms. On capped links, a small TCP window cuts the tail to a third, but is not shipped.
 - [restarts-follow-the-sum](restarts-follow-the-sum.md): Why races alone cannot spare a weak node, and the wait in the map.
 - [common-keys](common-keys.md): Bytes that every rank wants are fetched once for each host.
 - [one-machine](one-machine.md): Tuning on one machine gave large buffers one arena, and a faster copy.
@@ -205,6 +207,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [promise-check](promise-check.md): The first eight checks of the promises, and what nothing checks.
 - [promise-check-register](promise-check-register.md): The check on the new catalog, with crashes of all nodes and power cuts.
 - [promise-check-history](promise-check-history.md): The check of recovery, lost packs and histories, by staging each doubt.
+- [release-check-0.7](release-check-0.7.md): The recorded check of 0.7.0, with chains of jobs, rivals, power cuts and 64 nodes.
+- [late-changes-tested](late-changes-tested.md): What a tester (a model) tried on the last changes before 0.7.0.
 - [release-check-0.6](release-check-0.6.md): The recorded check of 0.6.0, with power cuts and 64 nodes.
 - [release-check](release-check.md): The recorded check of release 0.5.0, and what it does not cover.
 - [simulator](simulator.md): A seeded simulator finds races that real processes cannot replay.

@@ -164,6 +164,14 @@ The one version of the old build says little, as the weakest host differs from m
 
 With four nodes on each host, 1,000 served after 16 s. The commit of 100,000 simulated ranks took 382, 520 and 1,203 ms with one late home, and 748 to 1,195 if all finished together. Our time limit cut off the case of late shards.
 
+## The release
+
+**The questions, written before the run,** once more for 250 hosts:
+
+1. Do [the new effort and turns](weak-hosts.md) shorten the tail of weak hosts, and do [joint requests](restart-meeting.md) shorten the restart? f02645e runs on the same machines.
+2. Does every job end, also with three deaths?
+3. What does a job see when the coordinator's host loses power?
+
 ## On one idle machine
 
 Three runs each of `bench/job.sh`, in turn, on 32 cores with the mesh. The capped links had `LINK=25000000 BYTES=2GB READ_RATE=20`.
