@@ -140,6 +140,8 @@ The look for notes of restores joins paths on the caller's thread, and libstdc++
 
 Then 34 cases that are new or have spares passed 20 runs each of the release build.
 
+**Still open:** `test_in_an_outage_writers_are_refused…[--timeout=6s]` once got exit 6 for 5 at a load of 280, and then passed ten times. The coordinator logged no abort, and a wait for room only 7.2 s after the version opened. The cause was not found.
+
 ### A crowd on starved nodes
 
 `test_a_crowd_that_waits_gets_its_verdicts…` starved no node, unlike the script that it replaced. Control groups need root, so the six nodes now share one core with busy loops. The control is a build that measures no [lag](busy-is-not-dead.md).
@@ -149,7 +151,7 @@ Then 34 cases that are new or have spares passed 20 runs each of the release bui
 | 24,000 | 12 | Passes twice | 26 and 34 s |
 | 60,000 | 12 | Not run | Two runs did not end in 150 s together |
 | 16,000 | 40 | No outcome in 200 s | 34 to 82 s, too near the ranks' two minutes |
-| **6,000** | **45** | No outcome in 180 s | About 20 s, and one term in 28 of 28 runs |
+| **6,000** | **45** | No outcome in 180 s | 18 to 49 s, and one term in 40 of 40 runs |
 
 Under a sanitizer the nodes are still not starved. Nor are those of the test with 48 real ranks: the old script had 800, which CI's process IDs do not allow. With 48 and 60 loops the product passed three of three and the control failed twice,
 but the kill came after the commit, in the restart, so that was not kept.
