@@ -50,3 +50,22 @@ The bold row was kept, and later [got a floor](idle-in-a-write.md). Large fixed 
 | Ranks up to 50% from the mean (`UNEVEN=50`) | 8.49, 8.41, 8.50 | 4.95, 4.64, 5.29 | 0.55 to 0.62 | 0.27, 0.29; the third was cut off |
 
 Cairn's bytes need 2.8 s, so it still uses only two thirds of its links. The time lost is the blocked time and the library's CPU time, with no solver beside it.
+
+## The release
+
+SCR 3.1.0 was built from source on the busy machine, a Zen 5 with 32 cores, and could not be taken to the idle one. So the two ran in turn only there, at a load of 40 to 160.
+b0acfd99 is from before the last change to the effort, and c3341096 has the source of the release, 023d092c.
+
+| Seconds | SCR's stall | Cairn's | Over SCR's | Cairn's ratio | Lost in the background |
+|---|---|---|---|---|---|
+| Busy, even ranks, b0acfd99 | 6.00, 6.06, 5.97 | 4.61, 4.88, 4.94 | 0.77 to 0.83 | 1.91 | 0.87, 0.52 |
+| Busy, uneven, b0acfd99 | 8.64, 8.50, 8.36 | 5.97, 4.90, 4.96 | 0.58 to 0.69 | 1.92 | 0.59, 0.70 |
+| Busy, even, c3341096 | 5.96, 5.83, 5.99 | 4.13, 4.04, 3.56 | **0.69, 0.69, 0.59** | 2.21 | 0.38, 0.60 |
+| Idle, even, 023d092c | | 3.91, 3.81, 3.87 | 0.65 of the row above's | 2.21 | 0.21, 0.18, 0.17 |
+| Idle, uneven, 023d092c | | 4.50, 4.44, 4.63 | 0.53 of the second row's | 2.21 | 0.20, 0.20, 0.20 |
+
+The busy machine's third run in the background was cut off each time, and c3341096 had no time for uneven ranks.
+Run side by side and without SCR, f02645ef took 5.13 and 4.32 s with even ranks, and b0acfd99 5.56 and 4.43, both at a ratio of 1.9.
+
+**With even ranks the goal of 0.65 is narrowly missed** where the two ran in turn, at a median of 0.68. The idle rows compare two machines, which may flatter Cairn.
+SCR's stall stayed within 5.83 to 6.2 s at every load from 10 to 160, and the raw bytes alone need 5.0.
