@@ -68,7 +68,7 @@ The jobs that went on named 196 lost versions. The rule demands a name only in t
 
 The question, written before the run: one machine cannot hold 64 nodes with their own kernels, disks and links. Do the promises hold among 64 real hosts, with both parities, when hosts lose their power one at a time and all at once, and when the network parts them? And does a chain of jobs on those hosts name what a power cut took?
 
-There were 64 virtual machines of 2 cores with a node each, one for the object service, and two that ran `tools.faults load` for 350 s, with the seeds 72065 and 72066. That took about 32 core-hours.
+There were 64 virtual machines of 2 cores with a node each, one for the object service, and two that ran `tools.faults load` for 350 s, with the seeds 72065 and 72066. That took about 35 core-hours.
 The check allowed clocks to differ by 0.1 s. It excused failed calls only from the split until the cluster had healed from the first cut of all, and from the second cut of all until it had healed.
 
 | Parity | Faults, in order |
@@ -111,7 +111,7 @@ Three things that were seen break no promise:
 
 - A site that had been isolated and replaced answered questions and a `restart` for half a second after its link returned, before it saw the archive. `one_holder_answers` excuses 10 s of that, and no run above needed it.
 - A rank's `abort` while all nodes were off never arrived. The other rank learnt of it from the deadline of 60 s, which took 188 s among further faults.
-- One rank of a `restore --archive` waited out its `--deadline` alone, when the version was persisted just as the ranks looked for it.
+- One rank of a `restore --archive` waited out its `--deadline` alone, probably because the version was persisted just as the ranks looked for it.
 
 ## Not covered
 
