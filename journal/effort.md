@@ -1,7 +1,5 @@
 # Choosing the effort from measured rates
 
-[Another rule](weak-hosts.md) has since replaced this one.
-
 ## The problem
 
 On capped links, `bench/job.sh` stalled for 2.9 to 3.05 s with `--effort best`, and for 3.3 to 4.1 by default. A blocking job on fast links waited 6.5 s for the archive with the fast codec, where the best needs 4.5.

@@ -60,5 +60,5 @@ def test_crowded_ranks_may_meet_and_fork_between_puts(run: cairn.Run) -> None:
                     os._exit(0)
                 os.waitpid(child, 0)
                 world.barrier()
-        """, mpirun(8))
-    assert all(run.open(1).read(f"{rank}/1") == bytes([rank]) * MiB for rank in range(8))
+        """, mpirun(4))
+    assert all(run.open(1).read(f"{rank}/1") == bytes([rank]) * MiB for rank in range(4))

@@ -9,7 +9,6 @@
 
 #include <fstream>
 
-#include "base/control_groups.hpp"
 #include "base/ids.hpp"
 #include "base/result.hpp"
 #include "client/launch/self.hpp"
@@ -63,9 +62,16 @@ bool Scratch::in_memory() const {
 
 std::uint64_t memory_bytes() {
   auto least = static_cast<std::uint64_t>(sysconf(_SC_PHYS_PAGES) * sysconf(_SC_PAGESIZE));
-  for (const fs::path& group : control_groups("memory")) {
-    for (const char* name : {"memory.max", "memory.limit_in_bytes"})
-      if (std::uint64_t limit = 0; std::ifstream(group / name) >> limit) least = std::min(least, limit);
+  std::ifstream groups("/proc/self/cgroup");
+  for (std::string line; std::getline(groups, line);) {
+    const bool unified = line.starts_with("0::");
+    if (!unified && line.find(":memory:") == std::string::npos) continue;
+    const std::string root = unified ? "/sys/fs/cgroup" : "/sys/fs/cgroup/memory";
+    for (fs::path group = line.substr(line.find(":/") + 1);; group = group.parent_path()) {
+      std::ifstream file(root + (group / (unified ? "memory.max" : "memory.limit_in_bytes")).string());
+      if (std::uint64_t limit = 0; file >> limit) least = std::min(least, limit);
+      if (!group.has_relative_path()) break;
+    }
   }
   return least;
 }

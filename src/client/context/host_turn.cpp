@@ -1,10 +1,9 @@
 #include "client/context/host_turn.hpp"
 
 #include <poll.h>
+#include <pthread.h>
 #include <sys/socket.h>
 #include <sys/un.h>
-
-#include <thread>
 
 #include "base/threads.hpp"
 
@@ -12,10 +11,9 @@ namespace cairn::client {
 namespace {
 
 constexpr Millis turn_poll = 100ms;
-/// Whoever has seen no turn end for so long goes on without one.
-constexpr Millis longest_standstill = 2s;
 /// For a line that moves. Any program on the host can take these names.
 constexpr Millis longest_line = 20s;
+/// A thread is idle if it has not run for a twentieth of this time.
 constexpr Millis idle_look = 20ms;
 
 Descriptor local_socket() {
@@ -30,16 +28,27 @@ bool with_name(const auto& call, const Descriptor& socket, const std::string& li
               end - reinterpret_cast<const char*>(&name)) == 0;
 }
 
+void watch_idleness(net::Network& network, const std::weak_ptr<std::optional<UnsharedDescriptor>>& turn,
+                    clockid_t thread, Clock::duration worked) {
+  network.schedule(idle_look, [=, &network] {
+    const auto held = turn.lock();
+    if (!held) return;
+    const Clock::duration now = cpu_time(thread);
+    if (now - worked >= idle_look / 20) return watch_idleness(network, turn, thread, now);
+    held->reset();
+  });
+}
+
 }  // namespace
 
-unsigned HostTurn::at_once(Work work) { return usable_cores() * (work == Work::packing ? 4 : 8); }
+unsigned HostTurn::at_once(Work work) { return usable_cores() * (work == Work::packing ? 2 : 8); }
 
 HostTurn::HostTurn(net::Network& network, Work work, TxnId version, const std::function<void()>& waiting) {
   const std::string line = fmt::format("cairn/{}/{:x}/{:x}", static_cast<int>(work),
                                        static_cast<std::uint64_t>(version), hash_of_usable_cores());
   const unsigned places = at_once(work);
   const Instant last = after(longest_line);
-  for (Instant limit = after(longest_standstill); Clock::now() < limit;) {
+  for (Instant limit = after(2 * longest); Clock::now() < limit;) {
     Descriptor socket = local_socket();
     for (unsigned place = 0; place < places; ++place) {
       if (!with_name(::bind, socket, line, place)) {
@@ -47,10 +56,9 @@ HostTurn::HostTurn(net::Network& network, Work work, TxnId version, const std::f
         return;
       }
       ::listen(socket.get(), SOMAXCONN);
-      held_ = std::make_shared<Held>();
-      held_->name.emplace(std::move(socket));
-      network.schedule(longest(work), [turn = std::weak_ptr(held_)] {
-        if (const auto held = turn.lock()) held->name.reset();
+      held_ = std::make_shared<std::optional<UnsharedDescriptor>>(std::move(socket));
+      network.schedule(longest, [turn = std::weak_ptr(held_)] {
+        if (const auto held = turn.lock()) held->reset();
       });
       return;
     }
@@ -62,21 +70,13 @@ HostTurn::HostTurn(net::Network& network, Work work, TxnId version, const std::f
     }
     // The holder accepts nobody, so this connection ends with its turn.
     pollfd ended{.fd = socket.get()};
-    if (::poll(&ended, 1, turn_poll.count()) > 0) limit = std::min(last, after(longest_standstill));
+    if (::poll(&ended, 1, turn_poll.count()) > 0) limit = std::min(last, after(2 * longest));
   }
 }
 
-void HostTurn::watch(net::Network& network, const std::weak_ptr<Held>& turn, std::function<bool()> idle) {
-  network.schedule(idle_look, [&network, turn, idle = std::move(idle)] {
-    const auto held = turn.lock();
-    if (!held || held->passed_on || !held->name) return;
-    idle() ? held->name.reset() : watch(network, turn, idle);
-  });
-}
-
-std::shared_ptr<void> HostTurn::pass_on() {
-  if (held_) held_->passed_on = true;
-  return std::move(held_);
+void HostTurn::end_when_idle(net::Network& network, std::jthread& thread) {
+  if (clockid_t clock{}; pthread_getcpuclockid(thread.native_handle(), &clock) == 0)
+    watch_idleness(network, held_, clock, cpu_time(clock));
 }
 
 HostCrowd::HostCrowd(TxnId version)

@@ -1,13 +1,11 @@
 // Ranks that far outnumber their cores all make slow headway together. Nothing is sent until all have
 // compressed, and a restart begins with thousands of handshakes. So such ranks start a few at a time.
-// A writer's turn lasts until its first segment is stored. So the later ones wait where that costs least, and
-// learn what limits their host while they can still choose a codec. See journal/weak-hosts.md.
 //
 // A turn is a name among the host's abstract sockets, which the kernel frees when its holder dies. No byte
 // passes through it, and every wait for it ends by itself. See journal/many-ranks.md.
 #pragma once
 
-#include <atomic>
+#include <thread>
 
 #include "base/ids.hpp"
 #include "base/unshared_descriptor.hpp"
@@ -19,33 +17,23 @@ class HostTurn {
  public:
   enum class Work : std::uint8_t { packing, reading };
 
-  /// No turn lasts longer.
-  static constexpr Millis longest(Work work) { return work == Work::packing ? 5s : 1s; }
+  /// No turn lasts longer. Whoever has seen none end in twice this time goes on without a turn.
+  static constexpr Millis longest = 1s;
   /// How many have a turn at once, among those who work on one version and may use the same cores.
   static unsigned at_once(Work work);
 
   /// Waits, and meanwhile calls `waiting`, which may throw, at least ten times a second.
   HostTurn(net::Network& network, Work work, TxnId version, const std::function<void()>& waiting);
 
-  /// A program may compute, or wait for other ranks, between its puts. `idle` is asked on a network thread.
-  void end_when_idle(net::Network& network, std::function<bool()> idle) {
-    watch(network, held_, std::move(idle));
-  }
-  /// The turn then lasts as long as the result, however idle its rank is.
-  std::shared_ptr<void> pass_on();
+  /// A program may compute, or wait for other ranks, between its puts.
+  void end_when_idle(net::Network& network, std::jthread& thread);
   bool had_to_wait() const { return had_to_wait_; }
   /// False if it went on without a turn.
   bool granted() const { return held_ != nullptr; }
 
  private:
-  struct Held {
-    std::optional<UnsharedDescriptor> name;  ///< Once it is set, only a network thread looks at it.
-    std::atomic<bool> passed_on = false;
-  };
-
-  static void watch(net::Network& network, const std::weak_ptr<Held>& turn, std::function<bool()> idle);
-
-  std::shared_ptr<Held> held_;
+  /// Once set, only a network thread looks inside.
+  std::shared_ptr<std::optional<UnsharedDescriptor>> held_;
   bool had_to_wait_ = false;
 };
 

@@ -25,15 +25,6 @@ class SegmentWriter {
     /// Picks the first placement group. Keeping it from version to version keeps the connections too.
     std::uint64_t spread = random_u64() >> 1;
     std::uint32_t ranks = 1;
-    /// Gives what a segment that is being sealed is to take along. See ShardSender::send.
-    std::function<std::shared_ptr<void>()> escort = [] { return nullptr; };
-  };
-  /// Counts of segments.
-  struct Backlog {
-    std::size_t on_their_way = 0;  ///< Another writer's count too, as this one's lie behind them.
-    std::size_t sealed = 0;
-    std::size_t most = 0;     ///< That fit in memory.
-    std::uint64_t bytes = 0;  ///< Of all so far, with the open one.
   };
 
   SegmentWriter(Links& links, MemoryPool& memory, Setup setup);
@@ -43,12 +34,10 @@ class SegmentWriter {
   std::uint32_t data_shards();
   /// Of the next segment; see SegmentSize.
   std::size_t usual_capacity(std::size_t first_shard_bytes);
-  bool has_memory_for(std::size_t capacity) { return memory_.unused() >= with_parity(capacity); }
   /// Starts a segment, once there is memory for `capacity` bytes of it.
   format::SegmentBuilder& open(std::size_t capacity);
   /// Sends the open segment, without waiting for it to be stored. A rank's may yet be `moved`.
   format::SegmentRef seal();
-  Backlog backlog() const;
   /// Of the frames in all its segments, before compression.
   std::uint64_t raw_bytes() const { return raw_bytes_; }
   void count_raw(std::uint32_t bytes) { raw_bytes_ += bytes; }
@@ -71,7 +60,6 @@ class SegmentWriter {
   /// Repeats `step` until it returns something, which it cannot while too few nodes are up.
   template <class Step>
   auto await_nodes(const Step& step);
-  std::size_t with_parity(std::size_t capacity);
 
   Links& links_;
   MemoryPool& memory_;
@@ -83,8 +71,6 @@ class SegmentWriter {
   const format::PackCutter cutter_;
   format::SegmentId id_;
   MemoryPool::Piece piece_;
-  std::size_t piece_bytes_ = 1;
-  std::size_t sealed_ = 0;
   std::optional<format::SegmentBuilder> open_;
   commit::Totals totals_;
   std::uint64_t raw_bytes_ = 0;

@@ -121,19 +121,24 @@ void PutQueue::pack(Piece& piece, ByteView raw, bool whole) {
   }
   const std::size_t frame = plan_.frame_bytes;
   const bool automatic = context_.options.effort == StoreOptions::Effort::automatic;
+  EffortRule& rule = context_.effort_rule;
   std::vector<format::FrameBody> bodies;
   while (!raw.empty()) {
     bodies.resize(std::min<std::size_t>(divide_up(raw.size(), frame), context_.crew.helping()));
-    const bool careful = links_limit_ && automatic && context_.effort_rule.hard();
+    const bool careful =
+        links_limit_ && automatic && rule.level_within(rule.sending_per_byte()) != Level::fast;
     const auto effort = !context_.options.compress ? format::Effort::none
                         : careful                  ? format::Effort::best
                                                    : format::Effort::fast;
+    const Instant began = Clock::now();
     context_.crew.for_each(bodies.size(), [&](std::size_t i, unsigned member) {
       format::FrameHint hint = plan_.hint;
       hint.follows_noise = (block_frames_ + i) % frames_per_full_look != 0 && !last_shrank_;
       const ByteView part = raw.subspan(i * frame, std::min(frame, raw.size() - i * frame));
       bodies[i] = encoders_[member].compress(part, hint, effort, scratch_.span().subspan(i * frame, frame));
     });
+    if (careful)
+      rule.packed(Level::careful, std::min(raw.size(), bodies.size() * frame), Clock::now() - began);
     for (const format::FrameBody& body : bodies) {
       piece.bytes = room(body.bytes.size());
       copy_out(body.bytes, piece.bytes.span());

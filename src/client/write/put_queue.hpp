@@ -35,7 +35,6 @@ class PutQueue {
   std::optional<Batch> take() { return spool_.take(stop_); }
   /// Frees what is queued.
   void discard() { spool_.discard(); }
-  std::function<bool()> idle_watch() const { return spool_.idle_watch(); }
   std::uint64_t spilled_bytes() const { return spool_.spilled_bytes(); }
 
   /// For how long puts have waited for memory, by the reason that nothing made more. For the putting thread.

@@ -66,9 +66,7 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
 
   std::optional<Batch> take(const std::stop_token& stop) {
     std::unique_lock lock(mutex_);
-    taking_ = true;
     filled_.wait(lock, stop, [this] { return entries_.empty() ? closed_ : !entries_.front().slot || lost_; });
-    taking_ = false;
     check_stop(stop);
     if (lost_) raise(*lost_);
     if (entries_.empty()) return std::nullopt;
@@ -78,11 +76,6 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
     if (ended()) work_.notify_one();
     if (ended() || next_is_on_disk()) wanted_.notify_one();
     return batch;
-  }
-
-  bool stayed_idle() {
-    const std::lock_guard lock(mutex_);
-    return std::exchange(added_at_look_, added_) == added_ && taking_ && entries_.empty() && !closed_;
   }
 
   std::string obstacle() const {
@@ -213,9 +206,7 @@ class Spool::Queue : public std::enable_shared_from_this<Queue> {
   std::deque<Entry> entries_;
   std::deque<std::uint64_t> in_memory_;  ///< The entries that may yet go to the disk, in order.
   std::uint64_t added_ = 0;
-  std::uint64_t added_at_look_ = 0;
   std::uint64_t spilled_bytes_ = 0;
-  bool taking_ = false;
   bool closed_ = false;
   bool started_ = false;
   bool broken_ = false;
@@ -230,7 +221,6 @@ void Spool::add(Batch batch) { queue_->add(std::move(batch)); }
 void Spool::close() { queue_->close(false); }
 std::optional<Spool::Batch> Spool::take(const std::stop_token& stop) { return queue_->take(stop); }
 void Spool::discard() { queue_->close(true); }
-std::function<bool()> Spool::idle_watch() const { return std::bind_front(&Queue::stayed_idle, queue_); }
 std::string Spool::obstacle() const { return queue_->obstacle(); }
 std::uint64_t Spool::spilled_bytes() const { return queue_->spilled_bytes(); }
 

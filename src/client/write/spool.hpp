@@ -27,8 +27,6 @@ class Spool {
   std::optional<Batch> take(const std::stop_token& stop);
   /// Frees what is queued.
   void discard();
-  /// Tells whether the taker has had nothing to do since it was last asked. It may outlive this.
-  std::function<bool()> idle_watch() const;
 
   /// Why batches cannot go to the disk now. Empty if they can.
   std::string obstacle() const;

@@ -95,8 +95,7 @@ class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are f
   void count_put(std::uint64_t bytes);
   /// Before a put of that many bytes.
   void await_host_turn(std::uint64_t bytes);
-  /// The turn, if it has one, lasts only as long as the result.
-  std::shared_ptr<void> pass_host_turn();
+  void end_host_turn();
 
   void run();
   void write(SegmentWriter& segments);
@@ -135,8 +134,6 @@ class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are f
   std::atomic<std::uint64_t> put_bytes_ = 0;
   std::atomic<bool> committing_ = false;
   std::atomic<bool> in_background_;  ///< A guess, until commit is called.
-  /// Its wait for a turn has told more of the host than its last wait will, when the others are done.
-  std::atomic<bool> judged_by_turn_ = false;
   std::atomic<bool> borrows_ = false;
   mutable std::atomic<bool> awaited_ = false;
   mutable std::atomic<bool> unsettled_ = false;
@@ -151,7 +148,7 @@ class Writer {  // NOLINT(clang-analyzer-optin.performance.Padding): there are f
   std::optional<Status> abort_;
   std::optional<Status> outcome_;
   WriteStats stats_;
-  std::optional<HostTurn> host_turn_;  ///< Until a segment takes it along.
+  std::optional<HostTurn> host_turn_;  ///< Until a segment is sealed.
   std::jthread thread_;
 };
 

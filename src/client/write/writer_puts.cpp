@@ -1,5 +1,4 @@
 // What a Writer does in the program's thread to take a put or an erasure.
-#include "base/floating_point.hpp"
 #include "base/interrupt.hpp"
 #include "base/text.hpp"
 #include "client/cells/expectation.hpp"
@@ -166,29 +165,20 @@ void Writer::await_host_turn(std::uint64_t bytes) {
   if (spools_ || asked_host_turn_ || put_bytes_ + bytes < limits::frame_bytes) return;
   asked_host_turn_ = true;
   if (me_.ranks <= HostTurn::at_once(HostTurn::Work::packing)) return;
-  const FloatingPointModes plain;
-  std::optional<CoreTimes> before;
-  HostTurn turn(context_.session.network, HostTurn::Work::packing, txn_, [&] {
-    plain.for_host(check_interrupt)();
-    const std::lock_guard lock(mutex_);  // The thread is joined under it, and only after a stop.
+  HostTurn turn(context_.session.network, HostTurn::Work::packing, txn_, [this] {
     check_stop(stop_.get_token());
-    if (!before) before = context_.core_times(thread_.native_handle());
+    check_interrupt();
     ++gauge_->progress;
   });
   const std::lock_guard lock(mutex_);
   if (stop_.stop_requested()) return;
-  if (before) {
-    const CoreTimes now = context_.core_times(thread_.native_handle());
-    context_.effort_rule.waited(now.at - before->at, now.spare_since(*before));
-    judged_by_turn_ = now.at - before->at >= EffortRule::least_wait;
-  }
-  turn.end_when_idle(context_.session.network, intake_.idle_watch());
+  turn.end_when_idle(context_.session.network, thread_);
   host_turn_ = std::move(turn);
 }
 
-std::shared_ptr<void> Writer::pass_host_turn() {
+void Writer::end_host_turn() {
   const std::lock_guard lock(mutex_);
-  return host_turn_ ? std::exchange(host_turn_, {})->pass_on() : nullptr;
+  host_turn_.reset();
 }
 
 void Writer::count_put(std::uint64_t bytes) {

@@ -16,19 +16,5 @@ TEST(PutQueue, WhatWaitsIsCompressedAtEveryEffort) {
   }
 }
 
-TEST(PutQueue, ItsTakerIsIdleOnlyWhileItWaitsInVain) {
-  client::Context context(load_client_config(std::getenv("CAIRN_CONFIG")), {});
-  client::PutQueue queue(context, false, {});
-  const auto idle = queue.idle_watch();
-  queue.copy("zeros", std::vector<std::byte>(context.batch_bytes), {});
-  EXPECT_FALSE(idle() || idle());
-  ASSERT_TRUE(queue.take());
-  EXPECT_FALSE(idle() || idle());
-  const std::jthread taker([&] { EXPECT_FALSE(queue.take()); });
-  while (!idle()) std::this_thread::yield();
-  queue.close();
-  EXPECT_FALSE(idle());
-}
-
 }  // namespace
 }  // namespace cairn

@@ -88,34 +88,18 @@ void let_pass(net::Network& network, Millis time) {
 TEST_P(HostTurns, NobodyKeepsOneForLong) {
   net::Network running(std::string(32, 's'), 1);
   const auto kept = take_all(running);
-  let_pass(running, HostTurn::longest(GetParam()));
+  let_pass(running, HostTurn::longest);
   take_all(paused_);
 }
 
-TEST_P(HostTurns, AnIdleRankLosesItsUnlessItHasPassedItOn) {
+TEST_P(HostTurns, AnIdleThreadLosesIts) {
   net::Network running(std::string(32, 's'), 1);
+  std::jthread idle = start_thread([](const std::stop_token& stop) { sleep_for(Millis::max(), stop); });
   auto kept = take_all(paused_);
-  std::atomic<bool> idle = false;
-  for (HostTurn& turn : kept) turn.end_when_idle(running, [&] { return idle.load(); });
-  const std::shared_ptr<void> holder = kept.back().pass_on();
-  const auto give_up = [] { fail(Errc::unavailable, "none is free"); };
+  for (HostTurn& turn : kept) turn.end_when_idle(running, idle);
   let_pass(running, 0ms);
-  EXPECT_THROW(HostTurn(paused_, GetParam(), version_, give_up), Unavailable);
-  idle = true;
-  let_pass(running, 0ms);
-  let_pass(running, 0ms);  // A look may have been under way.
-  std::vector<HostTurn> next;
-  while (next.size() + 1 < kept.size()) next.emplace_back(paused_, GetParam(), version_, give_up);
-  EXPECT_THROW(HostTurn(paused_, GetParam(), version_, give_up), Unavailable);
-  running.stop();
-}
-
-TEST_P(HostTurns, OneThatIsPassedOnEndsWithItsNewHolder) {
-  auto turns = take_all(paused_);
-  std::shared_ptr<void> holder = turns.back().pass_on();
-  turns.pop_back();
-  EXPECT_TRUE(HostTurn(paused_, GetParam(), version_, [&] { holder.reset(); }).had_to_wait());
-  EXPECT_FALSE(HostTurn(paused_, GetParam(), version_, [] {}).had_to_wait());
+  let_pass(running, 0ms);  // Its start may have counted as work.
+  take_all(paused_);
 }
 
 INSTANTIATE_TEST_SUITE_P(, HostTurns, testing::Values(HostTurn::Work::packing, HostTurn::Work::reading));
