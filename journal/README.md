@@ -127,8 +127,8 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 ## Writing and reading fast
 
 - [writer-cpu](writer-cpu.md): A writer compresses harder only with time in which it would wait. Its rule is superseded by effort.
-- [effort](effort.md): The effort of compression follows measured rates. Superseded by weak-hosts.
-- [weak-hosts](weak-hosts.md): A writer compresses hard only while bytes wait and cores are idle, and crowded ranks send in turns.
+- [effort](effort.md): The effort of compression follows measured rates.
+- [weak-hosts](weak-hosts.md): A weak host's roofline, and an effort by idle cores that gained on 32 hosts, lost on 250, and was taken out.
 - [spool](spool.md): Compressed frames wait on the compute host's disk while the solver goes on.
 - [device-memory](device-memory.md): GPU memory is reached through a few large calls of one copy function.
 - [every-interface](every-interface.md): Each interface beside the C++ library, worst gap first.
@@ -240,6 +240,7 @@ A file describes the code of its day; [the manual](../docs/README.md) describes 
 - [cost-of-the-fixes](cost-of-the-fixes.md): Release 0.4.0 stalled 7% longer than 0.3.0, and gave up some availability.
 - [goals](goals.md): Every goal of 0.7.0, met or missed.
 - [goals-0.5](goals-0.5.md): The same for 0.5.0.
+- [release-figures-0.7](release-figures-0.7.md): Every run behind the figures of 0.7.0.
 - [release-figures](release-figures.md): Every run behind the figures of 0.5.0, beside earlier commits and other stores.
 - [benchmark-method](benchmark-method.md): How `cairn bench` makes its data and takes its times.
 - [figures-machines](figures-machines.md): Earlier runs on separate machines, with up to 8,000 ranks on 64 nodes.

@@ -1,5 +1,8 @@
 # A weak host's own ranks
 
+**This rule is not in the product.** It gained on 32 hosts, but [on 250](where-the-time-goes.md#the-release) later stalls had a median of 15.8 s with it and 10.1 without. On one disk they were a tenth longer.
+[The old rule](effort.md) is back, and [the patch](weak-hosts.patch) has this one. The rest of this page describes the patch.
+
 ## The problem
 
 On [250 hosts](where-the-time-goes.md), one to three that lost two thirds of their CPU time set the stall, and did not compress less. And a first version took the fast codec while 40% of the cores were idle.

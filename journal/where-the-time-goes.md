@@ -172,6 +172,38 @@ With four nodes on each host, 1,000 served after 16 s. The commit of 100,000 sim
 2. Does every job end, also with three deaths?
 3. What does a job see when the coordinator's host loses power?
 
+On this fourth set, **the floor took 16.3 s to write and 10.7 to read,** in one run. Each row is one job on a new buffer, in the order in which they ran.
+*Long turns* is 023d092c, with the new effort. *Before* is f02645e. The last row is 023d092c without that one change, and so the code of the release.
+
+| Seconds | First stall | Later ones | 90% of the hosts had finished those | Restart; 90% of it; its meeting | A cell's median; p99, ms |
+|---|---|---|---|---|---|
+| Long turns | 21.7 | 12.8, 33.1, 10.0 | 5.2 to 6.3 | 11.4; 9.6; 0.8 | 14; 397 |
+| Before | 20.3 | 18.8, 11.3, 14.2 | 5.0 to 5.8 | 22.5; 15.9; 2.7 | 15; 376 |
+| Long turns; the coordinator and two more are killed in version 2 | 38.9 | **28.8,** 24.5, 14.7 | 5.9 to 7.2 | 13.5; 8.2; 1.0 | 14; 477 |
+| Before | 18.0 | 9.2, 7.3, 9.5 | 5.5 to 5.6 | 13.0; 11.1; 2.1 | 22; 653 |
+| Long turns | 18.1 | 14.5, 36.6, 28.4 | 5.7 to 6.9 | 20.6; 10.1; 1.3 | 12; 409 |
+| Before | 22.0 | 8.0, 9.1, 12.3 | 4.8 to 5.4 | 19.0; 14.5; 3.4 | 16; 516 |
+| Long turns, with stolen time not counted | 33.0 | 10.9, 22.0, 15.8 | 5.2 to 6.0 | | 17; 570 |
+| **The release** | 32.3 | **9.0, 10.7, 11.9** | 5.2 to 5.8 | | 21; 591 |
+
+All eight jobs ended. No byte was wrong in the restarts and cells, which are all that these jobs read. A commit took 0.25 to 1.0 s without long turns, and up to 1.5 with them.
+
+**Long turns made the tail worse, and were taken out.** Without deaths, their nine later stalls have a median of 15.8 s, and the twelve without them 10.1, which is 0.62 of the floor. Each job with them had a higher mean than each without.
+First stalls gained nothing, though nine tenths of the hosts finished sooner: after 6.1 to 8.5 s in place of 9.2 to 13.9.
+
+- We first took it for the hosts' luck. Among hosts with like stolen time, the new rule's median was the better one: 8.0 s against 9.9, at 55 to 60%. But hosts with over 55% were five times as common under it. So stolen time seems to depend on what a host does, and is no fair yardstick.
+- We then blamed the fast codec, whose bytes cost a weak host more in the tunnel than it saves. The job that did not count stolen time compressed hard on most weak hosts, and was still slow. The cause is not known.
+
+**The restart gained.** Its meeting takes 0.8 to 1.3 s in place of 2.1 to 3.4, and a host makes 548 connections in place of 941. Nine tenths of the hosts are done after 8.2 to 10.1 s in place of 11.1 to 15.9. The last are weak ones again, so the whole is 1.1 to 1.9 of the floor.
+Those restarts read versions that long turns had written; the code that reads is the release's.
+
+**The coordinator's host** was cut off, and then lost its power, 1.7 s into a version. That was `bench/host_loss.py` with 023d092c, and 1 GB a host from only 2,000 ranks, each a process of `cairn save`.
+All 1,992 others were told within 12.1 s of the start of the cut, which itself took 2.5 s to reach all hosts. The lease is 10 s.
+The median host's restart then took 28.6 s, and 27.2 when healthy. Our script ended the job before the slowest tenth had finished.
+Those restarts are slow probably because each rank of `cairn restore` [reads every rank's list](../docs/known-issues.md#reading-and-staging). With 768 ranks on 16 cores, one took 22 to 42 s.
+
+In three jobs, `cairn job` took a live host for dead after 8 s of silence. With `--retries`, it would have started the command again.
+
 ## On one idle machine
 
 Three runs each of `bench/job.sh`, in turn, on 32 cores with the mesh. The capped links had `LINK=25000000 BYTES=2GB READ_RATE=20`.
@@ -192,9 +224,9 @@ That is 1.23 and 1.85 of 0.6.0's healthy stall. The three stalls over 9 s had no
 
 | Gap | Measured | Next |
 |---|---|---|
-| A weak host's own ranks | A third to two thirds of a stall on 250 hosts, with its cores full | Only less work there helps. Such a host still took the mean CPU time, so it did not compress less. It could also leave parity to the nodes |
-| A first version | 90% of the hosts end after 7.5 to 11.6 s, and after 6.0 with `best` | `auto` must see slow links behind crowded ranks. That pulls against the row above |
-| A restart | 2.4 to 2.6 times its CPU limit. The meeting takes 2.4 s, and each host makes 900 connections | [Traced on one host only](commit-at-scale.md) |
+| A weak host's own ranks | A third to three quarters of a stall on 250 hosts, with its cores full | Only less work there helps, and the codec is [a twentieth of it](weak-hosts.md#a-weak-hosts-roofline). Most is messages, so fewer and larger shards, as from one agent for each host |
+| A first version | 90% of the hosts end after 9 to 14 s, and after 6 with `best` | `auto` must see slow links behind crowded ranks. [One way](weak-hosts.md) did, and lengthened the tail |
+| A restart | 90% of the hosts need twice its CPU limit, with a quarter of their cores idle for nodes | Not traced |
 | The commit | 0.3 to 1.0 s for real ranks, and 0.4 to 1.2 for 100,000 simulated ones | [Its phases](commit-at-scale.md) |
-| A cell's p99 | 384 ms, and 235 before | [Wider windows](idle-in-a-write.md) traded it for the stall |
+| A cell's p99 | 380 to 650 ms | [A small TCP window](cell-reads.md) cuts it to a third on one machine, and needs a rule for its size |
 | The work itself | Ranks use 38 to 49% of the cores | [The cost of a byte](cost-of-a-byte.md) |
