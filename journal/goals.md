@@ -6,8 +6,8 @@ The commits are those measured, or where a figure came from a working tree, the 
 | Goal | Measured | Verdict | Command | Commit |
 |---|---|---|---|---|
 | **Losses** | | | | |
-| No known loss or wrong answer | The README has three cases that the store cannot tell from correct use | Missed | `tests/system` | |
-| `src/posix` at most 7,260 lines | 8,029 | Missed | | 6819fe1 |
+| No known loss or wrong answer | The README has three cases. Parts of them have [no proof](late-changes-tested.md) that nothing can tell | Missed | `tests/system` | 3579e39 |
+| `src/posix` at most 7,260 lines | 8,050 | Missed | | 3579e39 |
 | `exec` within 1.2 of the library | 1.16 to 1.41; a first checkpoint through a view [1.3 to 2.3](every-interface.md), busy | Missed | `exec.sh`, `interfaces/ratios.py` | 805c227; 07a471e |
 | **[The loop](full-archive.md)** | | | | |
 | 0.99 of the archive's rate | 0.997, busy | Met | `capped_loop.sh` | 0c190bc |
@@ -15,7 +15,7 @@ The commits are those measured, or where a figure came from a working tree, the 
 | Two nodes down, 1.3 | 1.22 of 16 nodes; [1.6 to 1.8 of 8](evidence.md), whose floor is 1.4 | Missed for 8 | `DOWN=2 capped_loop.sh` | f2069de |
 | 2,000 finished runs, 2 times | 5 to 8 times, idle | Missed | `capped_loop.sh` | c81ed2e |
 | An archive 1.2 s away, 1.2 | 1.19; 1.5 with small packs | Missed for those | The same | 0c190bc |
-| A cell's p99 50 ms; 15 with marks; 60 on real hosts | [154 to 188; 19 to 21](cell-reads.md); 384 | Missed | `job.sh`, `cairn bench` | c4ded52; 1c8824e |
+| A cell's p99 50 ms; 15 with marks; 60 on real hosts | [154 to 188; 19 to 21](cell-reads.md); 380 to 650 | Missed | `job.sh`, `cairn bench` | c4ded52; 3579e39 |
 | `auto` within 5% of the better effort | Met on capped links, and once where cores limit. Not on [250 hosts](where-the-time-goes.md) | Missed | `job.sh` | 1c8824e |
 | Skipped drains never wait for room | [Once](skipping.md) | Met | `skipping.py` | 0c190bc |
 | Flat over 100,000 versions | The coordinator has [49, 56 and 70 MB](creep.md) at 20, 50 and 100 thousand | Missed | `creep.py` | 2b49a8f |
@@ -27,12 +27,12 @@ The commits are those measured, or where a figure came from a working tree, the 
 | An abort within 15 s | 10.3 | Met | The same | 0c190bc |
 | A restart with three dead, 7.6 s | 4.6 to 5.0, busy | Met | `sick_node.py` | c4ded52 |
 | **[250 hosts and 32,000 ranks](where-the-time-goes.md)** | | | | |
-| Every job ends | Three of four; our own time limit ended the other after its last commit | Not shown | `cairn job`, `cairn bench` | 1c8824e |
-| Later stalls 1.0 of the floor | 0.5 to 1.8, with a median of 0.9 | Met in three of six | The same | 1c8824e |
-| A first stall 1.2 of later ones | 1.8 of their median | Missed | The same | 1c8824e |
-| A restart 1.0 of the floor | 0.95, 1.09; with three dead 1.22 | Nearly | The same | 1c8824e |
-| Three deaths 1.3 | 1.17, once; 1.34 to 1.66 on one machine. One triple in 20 aborts the version | Missed | The same, `dying_nodes.py` | 1c8824e |
-| The coordinator's host loses power | | Not run | | |
+| Every job ends | Eight of eight | Met | `cairn job`, `cairn bench` | f02645e to 3579e39 |
+| Later stalls 1.0 of the floor | 0.55 to 0.73; and in three jobs of f02645e 0.45 to 1.15 | Met in 11 of 12 | The same | 3579e39 |
+| A first stall 1.2 of later ones | 1.4 to 3.0 of their job's median | Missed | The same | Both |
+| A restart 1.0 of the floor | 1.07, 1.93; with three dead 1.27 | Missed | The same | 023d092 |
+| Three deaths 1.3 | 1.17 and 1.18 of the next stall; 1.34 to 1.66 on one machine. One triple in 20 aborts the version | Not shown | The same, `dying_nodes.py` | 1c8824e, 023d092 |
+| The coordinator's host loses power: told in 12 s; a restart 1.5 | At most 12.1 s; 1.05 for the median host. Once, with 2,000 ranks | Nearly; not shown for the last host | `host_loss.py` | 023d092 |
 | **Scale** | | | | |
 | 1,000 nodes serve in 30 s | [8 to 19](commit-at-scale.md), on 32 or 251 hosts | Met | `crowded_commit.py` | 1c8824e |
 | Their commit of 100,000 ranks 150 ms; at worst 400 | 424 (319 to 677) with one late home on 32 hosts; up to 1,200 on 251 | Missed | The same | 1c8824e |
@@ -43,7 +43,7 @@ The commits are those measured, or where a figure came from a working tree, the 
 | **A job's own buffer** | | | | |
 | Serving in 2 s; a host's death 15 s | 1.4; 9.4 | Met | `job_buffer.py` | 0c190bc |
 | 0.65 of SCR's stall; half of its lost time | [0.69 to 0.72](own-hosts.md), and 0.55 to 0.62 with uneven ranks; 0.04 | Missed for even ranks; met | `peers/own_hosts.sh` | 839ca81; 66fd2a1 |
-| A busy solver 2% longer | [23%](busy-solver.md), once, with a period of only 2 s | Missed | `solver_beside.sh` | 216af50 |
+| A busy solver 2% longer | [11.5%](busy-solver.md), once, where the roofline is 3.4% | Missed | `solver_beside.sh` | 44fba4f |
 | **[The cost of a byte](cost-of-a-byte.md)** | | | | |
 | A node's CPU seconds for a GB: 0.45 in, 0.5 out | 0.92; 0.86, idle, where the roofline is 0.59 | Missed | `ingest.py` | 1c949f0 |
 | The sender 1.4 of its roofline | 1.27, idle | Met | The same | 1c949f0 |
@@ -57,5 +57,6 @@ The commits are those measured, or where a figure came from a working tree, the 
 | **The release** | | | | |
 | 2.9 s on capped links | 3.10 to 3.21, idle; the limit is 2.72 | Missed | `job.sh` | 839ca81 |
 | Half of Ceph's time on one disk | | Not run | `peers/run.sh` | |
-| CI in 28 minutes | 39 | Missed | `.ci/run` | 0c190bc |
-| 110,000 lines; a manual of 34,000 words; a README of 1,000 | 120,900; 50,600; 865 | Missed; missed; met | | 6819fe1 |
+| The recorded check | [No violation](release-check-0.7.md), also on 64 hosts | Met | `tools/faults` | 023d092 |
+| CI in 28 minutes | 42 | Missed | `.ci/run` | 023d092 |
+| 110,000 lines; a manual of 34,000 words; a README of 1,000 | 121,500; 44,000; 900 | Missed; missed; met | | 3579e39 |
