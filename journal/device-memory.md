@@ -25,4 +25,4 @@ No GPU was to be had. `tests/gpu/gpu_test.cu` compiles with nvcc 13.0 and links 
 Since 0.6.0 a read [writes no gap back](bugs/reads-change-other-memory.md), and so pays the copy for each row that was avoided above.
 
 For 0.6.0, a machine with a GPU was asked for ten times over many hours, and none could be started. So the device code, with this release's changes to reads beside ghost cells, has still met only the stand-in.
-For 0.7.0 we have asked eight more times, lately with the tests and a program for the copies' roofline packed, and got none. Nothing here was changed.
+For 0.7.0 we have asked fifteen more times, at times with the tests and a program for the copies' roofline packed, and got none. Nothing here was changed.
