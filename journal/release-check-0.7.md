@@ -1,9 +1,11 @@
 # The recorded check of release 0.7.0
 
-A tester (a model) who wrote none of the product's code recorded what clients sent and got back at 023d092c, after the last fixes, and with new seeds.
+A tester (a model) who wrote none of the product's code recorded what clients sent and got back at 023d092c, with new seeds. The writer's choice of effort was then taken back, and [a shorter check](#at-the-final-commit) ran at the final commit, 3579e398.
 The harness and its rules are [`tools/faults`](../tools/faults/README.md). This check added its chains of jobs, rivals, power cuts, starved nodes, third parity and counts of shards.
 
-**No promise was broken** in 272 faults, about 20,000 acknowledged versions and 104,000 reads. Versions were lost only with a whole buffer, and only after a successor was told to accept that.
+**No answer was wrong, and no loss was silent. One open version was aborted without cause,** beside two starved nodes.
+That was among 114 faults at 3579e398. At 023d092c there was no violation in 272 faults, about 20,000 acknowledged versions and 104,000 reads.
+Committed versions were lost only with a whole buffer, and only after a successor was told to accept that.
 
 ## The promises, and what checks each
 
@@ -24,9 +26,30 @@ P1 to P5 are the brief's five. All are in [the manual](../docs/reference/promise
 | One holder to an archive, and a live or paused one is not replaced unasked | `one_holder_answers`, `a_live_holder_is_not_replaced` |
 | Prunes take just what they should, and credentials hold | `prunes_take_what_they_should`, `archive_holds_just_what_is_needed`, `deleted_stays_deleted`, `credentials_hold` |
 
+## At the final commit
+
+These ran on one machine, once each, with the kinds of the like runs below.
+
+| Seed | Run | Faults | Commits | Reads | States reached | Verdict |
+|---|---|---|---|---|---|---|
+| 73001 | As 71002 | 20 | 1,606 | 12,216 | 287 shards on spares, 105 skipped versions | Passed |
+| 73002 | As 71001, parity 3 | 20 | 1,442 | 12,144 | 451 shards on spares, 38 disks cut | Passed |
+| 73003 | As 71003 | 20 | 759 | 9,267 | 19 disks cut, 4 starvations of over a second | **One version aborted** |
+| 73004 | The usual kinds | 20 | 338 | 9,914 | 19 skipped versions | Passed |
+| 73011 | `chain` | 19 | 1,068 | 933 | 13 holders, 7 pairs at once, 40 accepted losses | Passed |
+| 73012 | `rivals`, parity 3 | 13 | 1,641 | 1,222 | 10 holders, 6 pairs at once, 22 accepted losses | Passed |
+| 73013 | `chain --directory` | 2 of 11 | 234 | 27 | 1 power cut of the archive | **The harness failed** |
+
+**The abort.** The coordinator and one more of five nodes were starved for 16 s, just as three ranks finished a version. Another node was elected after 3 s. It aborted the version 10.5 s later, as "rank 1 died or lost contact while the coordinator changed".
+That rank was alive, and heard of the abort only when the starvation ended. So it had probably stayed with a busy home, which it may await for 30 s, while the new coordinator knew of no lag and gave it the plain lease.
+All three ranks were told the truth, and nothing committed was lost. But [Membership](../docs/internals/membership.md) says that no version is aborted because its reports wait in a busy node.
+It was seen once in 29 starvations on the two commits. It has not been reduced to a test, and is not fixed.
+
+**The harness's failure.** `umount` found the archive's disk busy after a kill, probably because a killed process had not yet closed its files. The record up to there has no violation. The harness is not mended.
+
 ## On one machine
 
-It was busy with the whole test suite. A power cut is the shutdown of an ext4 file system on a loop device. Each run was made once, and none had a violation.
+This and the next section are of 023d092c. The machine was busy with the whole test suite. A power cut is the shutdown of an ext4 file system on a loop device. Each run was made once, and none had a violation.
 
 These are `python3 -m tools.faults run --timeout 240`, with the kinds that are listed.
 
@@ -117,7 +140,8 @@ Three things that were seen break no promise:
 
 - Large data, and more than 64 ranks. Real disks, Lustre and AWS.
 - Recoveries that keep part of a buffer, disks that are all put back, copies of an archive, clones and jumps of clocks. They have system tests, but no record under load.
-- In the runs above: rivals with parity 3, `restart-all`, `replace`, faults during a change, and some kinds of slow or cut link. On 64 hosts: rivals, and changes of members.
+- At the final commit: 64 hosts, racks, and the outages `storm`, `crash-all` and `outvote`.
+- On either commit: `replace`, faults during a change, and some kinds of slow or cut link. On 64 hosts: rivals, and changes of members.
 - `cairn job` with a real scheduler, `--retries`, `--signal` or a time limit. On one machine, all hosts of a holder shared one address.
 - `exec`, the mount, quotas, upgrades, C, Fortran and Python.
 - The known issues. These loads mostly avoid them, and a clean run says nothing about them.
