@@ -57,6 +57,6 @@ The commits are those measured, or where a figure came from a working tree, the 
 | **The release** | | | | |
 | 2.9 s on capped links | 3.10 to 3.21, idle; the limit is 2.72 | Missed | `job.sh` | 839ca81 |
 | Half of Ceph's time on one disk | | Not run | `peers/run.sh` | |
-| The recorded check | [No violation](release-check-0.7.md), also on 64 hosts | Met | `tools/faults` | 023d092 |
+| The recorded check | [No wrong answer or silent loss](release-check-0.7.md), also on 64 hosts. One needless abort, beside two starved nodes | Run, with one open find | `tools/faults` | 023d092, 3579e39 |
 | CI in 28 minutes | 42 | Missed | `.ci/run` | 023d092 |
 | 110,000 lines; a manual of 34,000 words; a README of 1,000 | 121,500; 44,000; 900 | Missed; missed; met | | 3579e39 |
