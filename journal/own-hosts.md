@@ -54,7 +54,7 @@ Cairn's bytes need 2.8 s, so it still uses only two thirds of its links. The tim
 ## The release
 
 SCR 3.1.0 was built from source on the busy machine, a Zen 5 with 32 cores, and could not be taken to the idle one. So the two ran in turn only there, at a load of 40 to 160.
-b0acfd99 is from before the last change to the effort, and c3341096 has the source of the release, 023d092c.
+b0acfd99 writes as the release, 3579e398, does. c3341096 has the source of 023d092c, whose [new effort](weak-hosts.md) was then taken out.
 
 | Seconds | SCR's stall | Cairn's | Over SCR's | Cairn's ratio | Lost in the background |
 |---|---|---|---|---|---|
@@ -63,9 +63,11 @@ b0acfd99 is from before the last change to the effort, and c3341096 has the sour
 | Busy, even, c3341096 | 5.96, 5.83, 5.99 | 4.13, 4.04, 3.56 | **0.69, 0.69, 0.59** | 2.21 | 0.38, 0.60 |
 | Idle, even, 023d092c | | 3.91, 3.81, 3.87 | 0.65 of the row above's | 2.21 | 0.21, 0.18, 0.17 |
 | Idle, uneven, 023d092c | | 4.50, 4.44, 4.63 | 0.53 of the second row's | 2.21 | 0.20, 0.20, 0.20 |
+| Idle but for other capped clusters, even, **3579e398** | | 3.91, 4.40, 4.58 | 0.73 of the first row's | 1.94 | 0.25, 0.29, 0.24 |
+| The same, uneven | | 4.96, 4.98, 5.09 | 0.59 of the second row's | 1.94 | 0.29, 0.31 |
 
 The busy machine's third run in the background was cut off each time, and c3341096 had no time for uneven ranks.
 Run side by side and without SCR, f02645ef took 5.13 and 4.32 s with even ranks, and b0acfd99 5.56 and 4.43, both at a ratio of 1.9.
 
-**With even ranks the goal of 0.65 is narrowly missed** where the two ran in turn, at a median of 0.68. The idle rows compare two machines, which may flatter Cairn.
+**With even ranks the release misses the goal of 0.65,** at 0.81 where the two ran in turn. The effort that was taken out reached 0.68. With uneven ranks it is met, at 0.58. The idle rows compare two machines, which may flatter Cairn.
 SCR's stall stayed within 5.83 to 6.2 s at every load from 10 to 160, and the raw bytes alone need 5.0.
