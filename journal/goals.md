@@ -15,7 +15,7 @@ The commits are those measured, or where a figure came from a working tree, the 
 | Two nodes down, 1.3 | 1.22 of 16 nodes; [1.6 to 1.8 of 8](evidence.md), whose floor is 1.4 | Missed for 8 | `DOWN=2 capped_loop.sh` | f2069de |
 | 2,000 finished runs, 2 times | 5 to 8 times, idle | Missed | `capped_loop.sh` | c81ed2e |
 | An archive 1.2 s away, 1.2 | 1.19; 1.5 with small packs | Missed for those | The same | 0c190bc |
-| A cell's p99 50 ms; 15 with marks; 60 on real hosts | [154 to 188; 19 to 21](cell-reads.md); 380 to 650 | Missed | `job.sh`, `cairn bench` | c4ded52; 3579e39 |
+| A cell's p99 50 ms; 15 with marks; 60 on real hosts | 105 to 123; [19 to 21](cell-reads.md); 380 to 650 | Missed | `job.sh`, `cairn bench` | 3579e39; c4ded52; 3579e39 |
 | `auto` within 5% of the better effort | Met on capped links, and once where cores limit. Not on [250 hosts](where-the-time-goes.md) | Missed | `job.sh` | 1c8824e |
 | Skipped drains never wait for room | [Once](skipping.md) | Met | `skipping.py` | 0c190bc |
 | Flat over 100,000 versions | The coordinator has [49, 56 and 70 MB](creep.md) at 20, 50 and 100 thousand | Missed | `creep.py` | 2b49a8f |
@@ -42,7 +42,7 @@ The commits are those measured, or where a figure came from a working tree, the 
 | Common keys 1.3 | 1.04, once | Met | `cairn bench --common` | 0c190bc |
 | **A job's own buffer** | | | | |
 | Serving in 2 s; a host's death 15 s | 1.4; 9.4 | Met | `job_buffer.py` | 0c190bc |
-| 0.65 of SCR's stall; half of its lost time | [0.69 to 0.72](own-hosts.md), and 0.55 to 0.62 with uneven ranks; 0.04 | Missed for even ranks; met | `peers/own_hosts.sh` | 839ca81; 66fd2a1 |
+| 0.65 of SCR's stall; half of its lost time | [0.81](own-hosts.md), and 0.58 with uneven ranks, busy; 0.08 to 0.15 | Missed for even ranks; met | `peers/own_hosts.sh` | b0acfd9 |
 | A busy solver 2% longer | [11.5%](busy-solver.md), once, where the roofline is 3.4% | Missed | `solver_beside.sh` | 44fba4f |
 | **[The cost of a byte](cost-of-a-byte.md)** | | | | |
 | A node's CPU seconds for a GB: 0.45 in, 0.5 out | 0.92; 0.86, idle, where the roofline is 0.59 | Missed | `ingest.py` | 1c949f0 |
@@ -55,8 +55,8 @@ The commits are those measured, or where a figure came from a working tree, the 
 | 0.9 of two links | [0.93 to 1.03](several-links.md), busy | Met | `links.py` | 6d92505 |
 | A real GPU | [None could be had](device-memory.md) | Not run | `tests/gpu/run.sh` | |
 | **The release** | | | | |
-| 2.9 s on capped links | 3.10 to 3.21, idle; the limit is 2.72 | Missed | `job.sh` | 839ca81 |
-| Half of Ceph's time on one disk | | Not run | `peers/run.sh` | |
+| 2.9 s on capped links: first; later; restart | [3.18; 3.13; 2.88](release-figures-0.7.md), idle; the limit is 2.72 | Met only for the restart | `job.sh` | 3579e39 |
+| Half of Ceph's time on one disk | 0.55, idle | Missed | `peers/run.sh` | 3579e39 |
 | The recorded check | [No wrong answer or silent loss](release-check-0.7.md), also on 64 hosts. One needless abort, beside two starved nodes | Run, with one open find | `tools/faults` | 023d092, 3579e39 |
 | CI in 28 minutes | 42 | Missed | `.ci/run` | 023d092 |
-| 110,000 lines; a manual of 34,000 words; a README of 1,000 | 121,500; 44,000; 900 | Missed; missed; met | | 3579e39 |
+| 110,000 lines; a manual of 34,000 words; a README of 1,000 | 121,400; 44,000; 900 | Missed; missed; met | | 3579e39 |

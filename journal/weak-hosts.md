@@ -1,6 +1,7 @@
 # A weak host's own ranks
 
 **This rule is not in the product.** It gained on 32 hosts, but [on 250](where-the-time-goes.md#the-release) later stalls had a median of 15.8 s with it and 10.1 without. On one disk they were a tenth longer.
+It was better on one machine's capped links: a first stall of 3.01 s in place of 3.18, and 0.69 of SCR's stall in place of 0.81. Many hosts are the target, so those gave way.
 [The old rule](effort.md) is back, and [the patch](weak-hosts.patch) has this one. The rest of this page describes the patch.
 
 ## The problem
