@@ -59,4 +59,4 @@ The commits are those measured, or where a figure came from a working tree, the 
 | Half of Ceph's time on one disk | 0.55, idle | Missed | `peers/run.sh` | 3579e39 |
 | The recorded check | [No wrong answer or silent loss](release-check-0.7.md), also on 64 hosts. One needless abort, beside two starved nodes | Run, with one open find | `tools/faults` | 023d092, 3579e39 |
 | CI in 28 minutes | 42 | Missed | `.ci/run` | 023d092 |
-| 110,000 lines; a manual of 34,000 words; a README of 1,000 | 121,400; 44,000; 900 | Missed; missed; met | | 3579e39 |
+| 110,000 lines; a manual of 34,000 words; a README of 1,000 | 121,500; 44,100; 915 | Missed; missed; met | | 3579e39 |
